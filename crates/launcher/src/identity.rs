@@ -14,9 +14,11 @@ use crate::NodeError;
 
 const IDENTITY_FILE: &str = "identity";
 const IDENTITY_MANIFEST: &str = "identity.v1";
-/// Follows the network in the manifest. The previous release then refuses the directory, where it would take the newer
+/// Follows the network in the manifest. Earlier releases then refuse the directory, where they would take the newer
 /// formats for damage and set them aside.
-const FORMAT_SUFFIX: &str = " with data that only a later release opens";
+const FORMAT_SUFFIX: &str = " with data of format 3, which only a later release opens";
+/// Takes the position of [`FORMAT_SUFFIX`] in the directories of commits 6a83835 and 639ee01.
+const PREVIOUS_FORMAT_SUFFIX: &str = " with data that only a later release opens";
 const REMEDY: &str = "set data_directory to this node's own directory, or to an empty one";
 
 /// The owner of a data directory.
@@ -66,7 +68,8 @@ impl Identity {
             (expected != actual).then(|| format!("belongs to another {owner}: expected {expected}, actual {actual}"))
         };
         if let Some([network, role, key]) = self.read_manifest()? {
-            let actual = [network.trim_end_matches(FORMAT_SUFFIX).to_owned(), role, key];
+            let network = network.trim_end_matches(FORMAT_SUFFIX).trim_end_matches(PREVIOUS_FORMAT_SUFFIX);
+            let actual = [network.to_owned(), role, key];
             let mut fields = ["genesis", "role", "node key"].into_iter().zip(self.fields.iter().zip(&actual));
             return Ok(fields.find_map(|(owner, (expected, actual))| describe(owner, expected, actual)));
         }
@@ -129,21 +132,27 @@ mod tests {
     }
 
     #[test]
-    fn the_previous_release_refuses_a_directory_once_this_one_has_checked_it() {
-        Simulation::run(1, async |simulation| {
-            let (keys, runtime) = (TestNetwork::new(1), simulation.start_process("node"));
-            let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
-            let directory = runtime.open_data_directory().unwrap();
-            // That release accepts exactly this manifest.
-            let previous = [format!("network {}", network.network_id()), "base".into(), network.node_id().to_string()];
-            directory.write_manifest(IDENTITY_MANIFEST, &previous).unwrap();
-            runtime.open_store().unwrap();
-            for _ in 0..2 {
-                let identity = Identity::check_directory(&network, Role::Base).unwrap();
-                identity.claim_before_start().unwrap();
-                assert_ne!(identity.read_manifest().unwrap().unwrap(), previous);
-            }
-        });
+    fn earlier_releases_refuse_a_directory_once_this_one_has_checked_it() {
+        for suffix in ["", PREVIOUS_FORMAT_SUFFIX] {
+            Simulation::run(1, async |simulation| {
+                let (keys, runtime) = (TestNetwork::new(1), simulation.start_process("node"));
+                let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
+                let (directory, name) =
+                    (runtime.open_data_directory().unwrap(), format!("network {}", network.network_id()));
+                let previous = [format!("{name}{suffix}"), "base".into(), network.node_id().to_string()];
+                directory.write_manifest(IDENTITY_MANIFEST, &previous).unwrap();
+                runtime.open_store().unwrap();
+                for _ in 0..2 {
+                    let identity = Identity::check_directory(&network, Role::Base).unwrap();
+                    identity.claim_before_start().unwrap();
+                    // Those releases accept only `name`, with or without their own suffix.
+                    assert_ne!(
+                        identity.read_manifest().unwrap().unwrap()[0].trim_end_matches(PREVIOUS_FORMAT_SUFFIX),
+                        name
+                    );
+                }
+            });
+        }
     }
 
     #[test]
