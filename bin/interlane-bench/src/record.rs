@@ -8,6 +8,9 @@ use serde::Serialize;
 
 use crate::schedule::Operation;
 
+/// Counts the requests that no endpoint of their chain answered.
+pub const UNANSWERED_COUNTER: &str = "unanswered_requests";
+
 /// The record of one client machine, or of several merged.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct ClientRecord {
@@ -206,6 +209,11 @@ impl Counters {
             Some(total) => *total += count,
             None => drop(self.0.insert(name.to_owned(), count)),
         }
+    }
+
+    /// Returns the value of the counter `name`.
+    pub fn get_count(&self, name: &str) -> u64 {
+        self.0.get(name).copied().unwrap_or(0)
     }
 
     /// Adds the counts of `other`.

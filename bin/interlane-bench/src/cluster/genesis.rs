@@ -34,7 +34,7 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
     }
 }
 
-/// Lifts the limit of queries for each client address if batches poll, because they all come from one address.
+/// Lifts the limit of queries for each client address if batches poll, because they come from few addresses.
 pub fn allow_polling(workload: &Workload, mut settings: Settings) -> Settings {
     if workload.client.poll_interval_ms > 0 && workload.client.protocol == Protocol::Batch {
         settings.rpc.max_queries_per_second = NonZeroU32::new(1_000_000).expect("the rate is not 0");

@@ -1,5 +1,6 @@
 //! The node processes of a run on one machine.
 
+mod affinity;
 pub mod genesis;
 pub mod resources;
 pub mod telemetry;
@@ -32,6 +33,7 @@ pub struct ClusterNode {
     pub local: LocalNode,
     executable: PathBuf,
     process: Mutex<Option<NodeProcess>>,
+    core_limit: Mutex<Option<usize>>,
 }
 
 impl ClusterNode {
@@ -49,9 +51,19 @@ impl ClusterNode {
     pub fn restart_process(&self) -> Result<()> {
         let mut process = self.process.lock();
         if process.is_none() {
-            *process = Some(NodeProcess::start(&self.executable, &self.local.node, LogTarget::File)?);
+            let pid = process.insert(NodeProcess::start(&self.executable, &self.local.node, LogTarget::File)?).pid;
+            if let core_count @ Some(_) = *self.core_limit.lock() {
+                // A node sizes its thread pools by its cores at the start, so this one may have fewer threads.
+                affinity::limit_cores(&[pid], core_count)?;
+            }
         }
         Ok(())
+    }
+
+    /// Confines the node, also after a restart, to the runner's first `core_count` cores. `None` releases it.
+    pub fn limit_cores(&self, core_count: Option<usize>) -> Result<()> {
+        *self.core_limit.lock() = core_count;
+        affinity::limit_cores(self.get_pid().as_slice(), core_count)
     }
 
     /// Sends `signal` to the node, if it is running.
@@ -78,7 +90,8 @@ impl Cluster {
             let executable = get_executable(local);
             let mut process = NodeProcess::start(&executable, &local.node, LogTarget::File)?;
             process.wait_until_ready(START_TIMEOUT).await?;
-            anyhow::Ok(ClusterNode { local: local.clone(), executable, process: Mutex::new(Some(process)) })
+            let process = Mutex::new(Some(process));
+            anyhow::Ok(ClusterNode { local: local.clone(), executable, process, core_limit: Mutex::default() })
         }));
         Ok(Self { nodes: nodes.await?, resources: Mutex::default(), crashes: Mutex::default() })
     }

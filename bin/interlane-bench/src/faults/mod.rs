@@ -1,6 +1,5 @@
 //! Applies a workload's faults to the processes that the run started, and records their effects.
 
-mod affinity;
 mod base_observer;
 pub mod control;
 mod partition;
@@ -160,10 +159,9 @@ impl FaultInjector<'_> {
                 targets.iter().try_for_each(|node| node.send_signal(Signal::CONT))?;
             }
             FaultAction::LimitCores { cores } => {
-                let list_pids = || Vec::from_iter(targets.iter().filter_map(|node| node.get_pid()));
-                affinity::limit_cores(&list_pids(), Some(cores))?;
+                targets.iter().try_for_each(|node| node.limit_cores(Some(cores)))?;
                 end.await;
-                affinity::limit_cores(&list_pids(), None)?;
+                targets.iter().try_for_each(|node| node.limit_cores(None))?;
             }
             FaultAction::Throttle { pause_ms, period_ms } => {
                 let result = tokio::select! {

@@ -103,7 +103,9 @@ impl HistoryPlan {
         generate_arrivals(&arrival, workload.duration_s, generator, |time_s| times_s.push(time_s));
 
         // These are other clients than the senders, so they do not wait behind the senders' batches.
-        let chains = Vec::from_iter(chains.iter().map(|chain| Arc::new(chain.clone_disconnected())));
+        let chains = Vec::from_iter(
+            chains.iter().map(|chain| Arc::new(chain.clone_disconnected(std::net::Ipv4Addr::LOCALHOST))),
+        );
         let light_client = Arc::new(light_client);
         let (mut queries, mut replays) = (JoinSet::new(), JoinSet::new());
         for time_s in times_s {

@@ -1,5 +1,7 @@
 //! The tracker and the dispatcher, without sockets, and the choice of an endpoint.
 
+use std::collections::BTreeSet;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -11,17 +13,21 @@ use jsonrpsee::server::{RpcModule, Server, ServerHandle};
 use jsonrpsee::types::ErrorObjectOwned;
 use serde_json::json;
 
+use super::Event;
 use super::dispatcher::Dispatcher;
 use super::endpoints::ChainEndpoints;
 use super::polling::{Poll, PollLog};
-use super::submitter::{BatchSenders, RequestBatch};
+use super::source_address::StreamAddresses;
+use super::submitter::{BatchSenders, Request, RequestBatch, submit_batches};
 use super::tracker::Tracker;
+use super::transport::Transport;
+use crate::clock::RunClock;
 use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
 use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationRecord, OperationStatus};
-use crate::schedule::Schedule;
+use crate::schedule::{Operation, Schedule};
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
-use crate::workload::Client;
+use crate::workload::{SendMethod, Workload};
 
 fn create_block(number: u64, transaction_hash: Option<Hash>, events: &[(u8, Status, Option<Hash>)]) -> BlockOutcomes {
     let create_event = |&(id, status, cause): &(u8, _, _)| MessageEvent {
@@ -86,20 +92,23 @@ fn reports_second_outcomes_nonce_gaps_and_conflicting_blocks() {
 }
 
 /// Returns a dispatcher of one payment, and the batches that it sends.
-fn create_dispatcher<'a>(signer: &'a Signer, client: Client) -> (Dispatcher<'a>, UnboundedReceiver<RequestBatch>) {
+fn create_dispatcher<'a>(signer: &'a Signer, workload: &Workload) -> (Dispatcher<'a>, UnboundedReceiver<RequestBatch>) {
     let schedule = Schedule { operations: vec![create_payment(0).operation], extras: Vec::new() };
     let mut schedule = SignedSchedule::sign_local_operations(schedule, signer);
     schedule.sign_messages(signer, 0);
     let (sender, batches) = unbounded();
     let senders = BatchSenders { queries: sender.clone(), transactions: vec![sender] };
-    (Dispatcher::new(signer, client, schedule, vec![senders; 2].into()), batches)
+    let addresses = StreamAddresses::new(workload);
+    let client = (ChainIndex(1), addresses.get_address(&schedule.operations[0].operation));
+    let transport = Transport::for_batches(addresses, [(client, senders)].into());
+    (Dispatcher::new(signer, workload.client, schedule, transport), batches)
 }
 
 #[test]
 fn an_operation_has_one_open_poll() {
     let workload = load_workload("smoke", &["client.retry_interval_ms=60000", "client.poll_interval_ms=1000"]).unwrap();
     let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
-    let (mut dispatcher, mut batches) = create_dispatcher(&signer, workload.client);
+    let (mut dispatcher, mut batches) = create_dispatcher(&signer, &workload);
 
     let send_times_s = (0..8).filter(|&time_s| {
         dispatcher.close_polls(if time_s == 5 { &[0] } else { &[] });
@@ -114,7 +123,7 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     let workload = load_workload("smoke", &["client.retry_interval_ms=1000", "client.max_retries=2"]).unwrap();
     let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
     let repair_hash = signer.sign_repair(&create_payment(0).operation).hash;
-    let (mut dispatcher, mut batches) = create_dispatcher(&signer, workload.client);
+    let (mut dispatcher, mut batches) = create_dispatcher(&signer, &workload);
 
     let sends = (0..8).filter_map(|time_s| {
         dispatcher.send_due_requests(time_s * 1_000_000);
@@ -233,4 +242,63 @@ async fn requests_return_to_the_first_endpoint_once_it_is_ready() {
 
     endpoints.prefer_first_ready().await;
     assert_eq!(get_name().await, "operator");
+}
+
+#[test]
+fn streams_share_no_source_address() {
+    let addresses =
+        StreamAddresses::new(&load_workload("sustained-overload", &["streams.surge.address_count=3"]).unwrap());
+    let [background, surge] = [0, 1].map(|stream_index| {
+        let create_operation = |sender_index| Operation { stream_index, sender_index, ..create_payment(0).operation };
+        BTreeSet::from_iter((0..100).map(|sender_index| addresses.get_address(&create_operation(sender_index))))
+    });
+    assert_eq!((background.len(), surge.len()), (1, 3));
+    assert!(background.is_disjoint(&surge));
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn endpoint_sees_the_source_address() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let (url, source_address) = (format!("http://{}/1", listener.local_addr().unwrap()), Ipv4Addr::new(127, 1, 2, 3));
+    let endpoints = ChainEndpoints::new(ChainIndex(1), ChainId(1), &[url]).clone_disconnected(source_address);
+    let accept_peer = async { listener.accept().await.unwrap().1 };
+    let (peer, _) = tokio::join!(accept_peer, endpoints.call(|_| async { Ok(()) }));
+    assert_eq!(peer.ip(), source_address);
+}
+
+/// Sends two operations as a list to an endpoint that gives `response`, and returns the resulting event.
+async fn send_list(response: Result<serde_json::Value, ErrorObjectOwned>) -> Event {
+    let mut module = RpcModule::new(response);
+    module
+        .register_method("interlane_sendRawTransactions", |parameters, response, _| {
+            assert_eq!(parameters.one::<Vec<String>>().unwrap(), ["0x00", "0x01"]);
+            response.clone()
+        })
+        .unwrap();
+    let server = Server::builder().build("127.0.0.1:0").await.unwrap();
+    let (url, _server) = (format!("http://{}", server.local_addr().unwrap()), server.start(module));
+    let mut batch = RequestBatch::default();
+    for operation_index in 0..2 {
+        batch.push_request(Request::Operation { operation_index, transaction: [operation_index as u8].into() });
+    }
+    let endpoints = Arc::new(ChainEndpoints::new(ChainIndex(1), ChainId(1), &[url]));
+    let (sender, mut events) = tokio::sync::mpsc::channel(1);
+    submit_batches(endpoints, SendMethod::Interlane, futures::stream::iter([batch]), RunClock::new(0), sender).await;
+    events.recv().await.unwrap()
+}
+
+#[tokio::test]
+async fn each_result_of_a_transaction_list_belongs_to_its_operation() {
+    let create_error = |code| Err(ErrorObjectOwned::owned(code, "refused", None::<()>));
+    for (response, expected_admissions, expected_codes) in [
+        (Ok(json!([{ "code": 4, "message": "queued" }, Hash::ZERO])), vec![(1, Hash::ZERO)], vec![4]),
+        (create_error(-32005), vec![], vec![-32005, -32005]),
+    ] {
+        let Event::Replies { replies, .. } = send_list(response).await else { panic!("expected replies") };
+        assert_eq!(replies.admissions, expected_admissions);
+        assert_eq!(Vec::from_iter(replies.refusals.iter().map(|(_, error)| error.code())), expected_codes);
+    }
+    assert!(matches!(send_list(Ok(json!([Hash::ZERO]))).await, Event::Unanswered { request_count: 2 }));
+    assert!(matches!(send_list(create_error(-32601)).await, Event::Failure(_)));
 }

@@ -9,7 +9,9 @@ use serde::Serialize;
 use super::Measurements;
 use super::statistics::{Figure, compute_percentile};
 use crate::clock::to_microseconds;
-use crate::record::{DeliveryOutcome, MessageRecord, OperationRecord, OperationStatus, compute_delay_ms};
+use crate::record::{
+    DeliveryOutcome, MessageRecord, OperationRecord, OperationStatus, UNANSWERED_COUNTER, compute_delay_ms,
+};
 use crate::schedule::{Operation, OperationKind, get_rollup_chain};
 use crate::workload::{Check, GroupBy, Level, Metric, Workload};
 
@@ -141,6 +143,12 @@ impl Selection<'_> {
                 let channels = entries.flat_map(|entry| entry.operation.iter_hops().take(entry.messages.len()));
                 channels.collect::<BTreeSet<_>>().len() as f64
             }
+            Metric::FinalizedTps => {
+                let receipts = self.iter_selected().filter_map(|entry| entry.receipt);
+                let receipt_count = receipts.filter(|receipt| self.window_us.contains(&receipt.time_us)).count();
+                receipt_count as f64 * 1e6 / (self.window_us.end - self.window_us.start) as f64
+            }
+            Metric::UnansweredCount => record.counters.get_count(UNANSWERED_COUNTER) as f64,
             Metric::PeakInFlight => self.compute_peak_in_flight(),
             Metric::MeanCpuCores => resources.compute_mean_cores(&self.window_us)?.system,
             Metric::BaseBytesPerS => audit.as_ref()?.compute_base_bytes_per_s(&self.window_us),

@@ -5,7 +5,7 @@ use super::statistics::compute_percentile;
 use super::{Measurements, Report};
 use crate::fixture::{create_payment, load_workload, resolve_operation};
 use crate::record::DeliveryOutcome::{Executed, Expired};
-use crate::record::{ClientRecord, OperationRecord};
+use crate::record::{ClientRecord, OperationRecord, UNANSWERED_COUNTER};
 
 fn create_measurements(operations: &[OperationRecord]) -> Measurements {
     Measurements {
@@ -56,6 +56,10 @@ fn metrics_follow_their_definitions() {
         ("metric='peak_in_flight'", 3.0),
         ("metric='peak_in_flight', window_s=[4, 5]", 2.0),
         ("metric='unresolved_count'", 1.0),
+        ("metric='finalized_tps'", 0.3),
+        ("metric='finalized_tps', window_s=[-1, 1]", 0.5),
+        ("metric='finalized_tps', exclude_rollups=[0]", 0.0),
+        ("metric='unanswered_count'", 0.0),
     ] {
         assert_eq!(evaluate(&format!("{fields}, min=0"), &operations).0, Some(expected), "{fields}");
     }
@@ -103,4 +107,13 @@ fn a_workload_without_checks_fails_on_a_hung_node_a_lost_transaction_or_an_unrep
     assert!(!has_passed(create_measurements(&[OperationRecord { is_admitted: true, ..refused }])));
     assert!(!has_passed(create_measurements(&[OperationRecord { has_unreported_result: true, ..executed }])));
     assert!(!has_passed(Measurements { unresponsive: vec!["verifier-0".into()], ..Measurements::default() }));
+}
+
+#[test]
+fn one_unanswered_request_fails_the_overload_workload() {
+    let (workload, mut measurements) = (load_workload("sustained-overload", &[]).unwrap(), Measurements::default());
+    let check = workload.checks.iter().find(|check| check.name == "answered").unwrap();
+    assert_eq!(evaluate_check(&workload, check, &measurements).status, CheckStatus::Passed);
+    measurements.record.counters.add(UNANSWERED_COUNTER, 1);
+    assert_eq!(evaluate_check(&workload, check, &measurements).status, CheckStatus::Failed);
 }

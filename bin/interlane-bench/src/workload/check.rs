@@ -52,6 +52,8 @@ pub enum Metric {
     RefundDelayMs,
     ProofLatencyMs,
     SuccessRatio,
+    FinalizedTps,
+    UnansweredCount,
     SwapRatio,
     SwapGas,
     MaxStallMs,

@@ -157,6 +157,20 @@ pub struct Client {
     pub poll_interval_ms: u32,
     #[serde(default)]
     pub protocol: Protocol,
+    #[serde(default)]
+    pub send_method: SendMethod,
+}
+
+/// The method by which batches send transactions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+pub enum SendMethod {
+    /// A node admits each transaction or refuses it.
+    #[default]
+    #[serde(rename = "eth_sendRawTransaction")]
+    Ethereum,
+    /// A saturated node may also queue it unchecked.
+    #[serde(rename = "interlane_sendRawTransactions")]
+    Interlane,
 }
 
 /// How clients reach the nodes.
@@ -196,6 +210,7 @@ impl Workload {
         overrides.apply_assignments(&mut document)?;
         inherit_stream_fields(&mut document);
         let mut workload: Self = document.try_into()?;
+        overrides.add_faults(&mut workload)?;
         overrides.apply_scaling(&mut workload)?;
         validation::validate_workload(&workload)?;
         Ok(workload)

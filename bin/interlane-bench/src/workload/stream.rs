@@ -25,6 +25,8 @@ pub struct Stream {
     pub cross_revert_ratio: f64,
     pub invalid_ratio: f64,
     pub duplicate_ratio: f64,
+    /// The number of source addresses of its batches. The default is 1.
+    pub address_count: Option<u8>,
 }
 
 /// When a stream's operations are sent. `rate_tps` lists `[time_s, rate]` points.

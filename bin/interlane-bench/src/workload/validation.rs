@@ -64,6 +64,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
 }
 
 fn validate_stream(stream: &Stream) -> Result<()> {
+    check_range("address_count", stream.address_count.unwrap_or(1), 1..=254)?;
     check_shares("mix", &stream.mix.list_shares())?;
     for (name, ratio) in [
         ("token_ratio", stream.token_ratio),

@@ -14,10 +14,11 @@ use interlane_primitives::Address;
 use interlane_runtime::TransferDirection;
 use rustix::process::{Resource, getrlimit};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::{TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
 
 use crate::faults::Cut;
+use crate::load::source_address::connect_from;
 
 /// The headers of Node's `fetch`, between `host` and `content-length`.
 const HEADERS: &str = "connection: keep-alive\r\ncontent-type: application/json\r\naccept: */*\r\n\
@@ -180,29 +181,9 @@ impl ConnectionPool {
 
     async fn open_connection(&self, (local_address, address): Route) -> io::Result<TcpStream> {
         while self.count_connections() > self.target_count && self.idle.borrow_mut().close_oldest().is_some() {}
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        // Only Linux answers for the whole loopback block, and another machine sees this one's address.
-        if cfg!(target_os = "linux") && address.is_ipv4() && address.ip().is_loopback() {
-            #[cfg(target_os = "linux")]
-            defer_port_selection(&socket)?;
-            socket.bind((local_address, 0).into())?;
-        }
         self.opened_count.set(self.opened_count.get() + 1);
-        socket.set_nodelay(true)?;
-        socket.connect(address).await
+        connect_from(local_address, address).await
     }
-}
-
-/// Lets `connect` select the local port. `bind` cannot reuse a closed connection's, and searches the whole range.
-#[cfg(target_os = "linux")]
-#[allow(unsafe_code, reason = "neither tokio nor rustix has this option")]
-fn defer_port_selection(socket: &TcpSocket) -> io::Result<()> {
-    let (descriptor, value) = (std::os::fd::AsRawFd::as_raw_fd(socket), libc::c_int::from(true));
-    let (pointer, length) = ((&raw const value).cast(), size_of_val(&value) as libc::socklen_t);
-    // SAFETY: `descriptor` is open, and `pointer` is valid for `length` bytes.
-    let result =
-        unsafe { libc::setsockopt(descriptor, libc::IPPROTO_IP, libc::IP_BIND_ADDRESS_NO_PORT, pointer, length) };
-    if result == 0 { Ok(()) } else { Err(io::Error::last_os_error()) }
 }
 
 /// The number of open requests of each local address that has any.

@@ -17,6 +17,7 @@ use super::protocol::Payment;
 use super::session::{CallError, Refusal, Session};
 use crate::load::polling::{Poll, PollResponse, PolledStatus, PolledStep};
 use crate::load::submitter::Request;
+use crate::record::UNANSWERED_COUNTER;
 
 /// viem's interval for a chain whose blocks take at most a second.
 const POLLING_INTERVAL: Duration = Duration::from_millis(500);
@@ -91,7 +92,7 @@ impl Session<'_> {
         match result {
             Ok(()) => true,
             Err(CallError::Unanswered) => {
-                self.environment.count_event("unanswered_requests");
+                self.environment.count_event(UNANSWERED_COUNTER);
                 true
             }
             Err(CallError::Refused(Refusal { code, message })) => {
