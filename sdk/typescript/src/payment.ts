@@ -30,7 +30,7 @@ export interface Payment {
   hash: Hash | null;
   /** The signed bytes. A JSON-RPC account's wallet keeps them, so they are null until a node shows them. */
   raw: Hex | null;
-  /** Whether a wallet holds the key. A wallet can sign the same call again under another hash, to raise its fee. */
+  /** Whether a wallet holds the key. A wallet can choose another nonce, and sign the same call again unasked. */
   isWalletManaged: boolean;
   /** No earlier block can hold the transaction. */
   firstBlock: number;

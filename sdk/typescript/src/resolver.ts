@@ -241,8 +241,7 @@ export class PaymentResolver {
     const transaction = reported && (await this.outbox.fetchTransaction(connection, reported.hash));
     if (!transaction || !hasNonce(transaction.sender, transaction.nonce)) return null;
     const receipt = await this.#fetchReceipt(connection, transaction.hash);
-    const isSameCall = payment.isWalletManaged && hasSameCall(payment, transaction);
-    return isSameCall || transaction.hash === payment.hash ? receipt : "displaced";
+    return hasSameCall(payment, transaction) ? receipt : "displaced";
   }
 
   /** The nonce is read first: a node that has finalized its use has also finalized the transaction that used it. */
@@ -263,8 +262,7 @@ export class PaymentResolver {
       if (!transaction || !isAddressEqual(transaction.sender, payment.sender)) continue;
       const isSameCall = !isCancellation && hasSameCall(payment, transaction);
       const hasSameNonce = transaction.nonce === payment.nonce;
-      if (isSameCall && payment.isWalletManaged && (hasSameNonce || !payment.raw))
-        return this.#fetchReceipt(connection, hash);
+      if (isSameCall && (hasSameNonce || !payment.raw)) return this.#fetchReceipt(connection, hash);
       if (!hasSameNonce || hash === payment.hash) continue;
       // The list of messages is not proved, so only the receipt shows that the transaction is a payment.
       const isPayment = listSentMessages(this.chainId, await this.#fetchReceipt(connection, hash)).length > 0;

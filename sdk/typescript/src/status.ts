@@ -119,13 +119,18 @@ export async function fetchDescription(
   const reports = answers.flat().filter((report) => report !== null);
   if (reports.length === 0) return null;
   const isPaidBack = status === "returned" || status === "refunded";
-  const [sending, delivery, payback] = await Promise.all([
+  // The source's endpoints may not follow the destination, and then name a relayer.
+  const findDelivery = () => destination.findVerified("interlane_getMessagesByTransaction", [message.id], () => true);
+  const [isDelivered, sending, delivery, payback] = await Promise.all([
+    status === "sent" && findDelivery().catch(() => false),
     findAgreedStep(source, message.id, "queued", "parentMessage"),
     status === "sent" ? null : findAgreedStep(destination, message.id, "delivered", "revertData", "revertReason"),
     isPaidBack ? findAgreedStep(source, message.id, "returned") : null,
   ]);
   const escapeField = (text: unknown) => (text == null ? null : escapeText(String(text)));
-  const waitingFor = escapeField(reports.find((report) => report.status === status)?.waitingFor);
+  const waitingFor = isDelivered
+    ? `the base layer to finalize its delivery on chain ${message.destination}`
+    : escapeField(reports.find((report) => report.status === status)?.waitingFor);
   const nextStep = status === "sent" ? "a finalized delivery on the destination" : "a finalized delivery of the return";
   const revert = status === "reverted" || status === "returned" ? delivery : null;
   return {

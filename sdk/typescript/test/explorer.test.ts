@@ -1,17 +1,14 @@
 /** The explorer in headless Chromium. */
 
 import assert from "node:assert/strict";
-import { spawn } from "node:child_process";
-import { once } from "node:events";
-import { writeFileSync } from "node:fs";
-import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
 import { encodeFunctionData, keccak256, numberToHex, parseEther, zeroAddress, type Hash } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
-import { interlaneBinary, startDevnet, waitUntil } from "./support/devnet.js";
+import { startDevnet, waitUntil } from "./support/devnet.js";
+import { startExplorer } from "./support/explorer.js";
 import {
   createProxy,
   neverAnswer,
@@ -65,13 +62,7 @@ async function pauseNodes<T>(role: string, count: number, run: () => Promise<T>)
 
 /** Starts another explorer, of `networkFile`, and opens its front page. */
 async function openExplorer(context: TestContext, networkFile: NetworkFile) {
-  const path = join(directory, "explorer-network.json");
-  writeFileSync(path, JSON.stringify({ ...networkFile, nodes: [] }));
-  const child = spawn(interlaneBinary, ["explorer", "--network", path, "--listen", "127.0.0.1:0"], {
-    stdio: ["ignore", "pipe", "ignore"],
-  });
-  context.after(() => child.kill("SIGKILL"));
-  const url = String(await once(child.stdout, "data")).match(/http\S+/)![0];
+  const { child, url } = await startExplorer(context, directory, networkFile);
   await page.goto(url);
   return child;
 }
@@ -318,15 +309,18 @@ test("a proof from before a return is not offered for it", async (context) => {
   const oldProof = await getResult(url, "interlane_getChannelProof", shopWallet.chain.id);
   const overrides: Record<string, Answer> = {};
   const proxyUrl = await startLyingEndpoint(context, createProxy(url, overrides));
-  const { id } = await sendPayment({ payload: "0x01" });
+  const recipient = createAddress();
+  const { id } = await sendPayment({ recipient, payload: "0x01" });
   await waitUntil("the return", async () => (await getResult(url, "interlane_getMessageStatus", id))?.returned);
-  // The first request establishes the status, and the second is for the proof that the page offers.
-  overrides.interlane_getChannelProof = context.mock.fn(() => oldProof, createProxy(url), { times: 1 });
   await openExplorer(
     context,
     await replaceEndpoints(network, ({ rpcUrls }) => (rpcUrls[0] === url ? [proxyUrl] : rpcUrls)),
   );
-  const searchMessage = async (): Promise<any> => (await fetch(`${page.url()}api/search?query=${id}`)).json();
+  const searchMessage = async (query = id): Promise<any> =>
+    (await fetch(`${page.url()}api/search?query=${query}`)).json();
+  // An address's list establishes the status, and fetches no proof for the page.
+  await waitUntil("the return's step", async () => (await searchMessage(recipient)).messages[0]?.returned);
+  overrides.interlane_getChannelProof = () => oldProof;
   const { messages, proofs } = await searchMessage();
   assert.deepEqual([messages[0].status, proofs[2]], ["returned", null]);
   delete overrides.interlane_getChannelProof;

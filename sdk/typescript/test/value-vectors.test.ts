@@ -26,7 +26,9 @@ const readers: Record<string, (input: any) => unknown> = {
   url: (text) => new Endpoint(text, 7, zeroHash).name,
 };
 
-const vectors = JSON.parse(readFileSync(join(repositoryRoot, "crates/clients/client/tests/value-vectors.json"), "utf8"));
+const vectors = JSON.parse(
+  readFileSync(join(repositoryRoot, "crates/clients/client/tests/value-vectors.json"), "utf8"),
+);
 for (const [index, [kind, input, expected]] of vectors.entries()) {
   test(`vector ${index}, of kind ${kind}`, async () => {
     const readInput = async () => readers[kind](input);

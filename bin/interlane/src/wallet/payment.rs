@@ -36,15 +36,39 @@ pub struct FollowArgs {
 pub struct UnresolvedPayment {
     pub hash: Hash,
     message_id: Option<MessageId>,
-    /// Whether the cause is [`ClientError::OutcomePruned`].
-    is_pruned: bool,
-    /// Whether the cause is one for which [`ClientError::is_underpriced`] holds.
-    is_underpriced: bool,
+    cause: Option<Cause>,
+}
+
+/// Why a payment is unresolved, if that changes what the user should do.
+#[derive(Clone, Copy, Debug)]
+enum Cause {
+    Pruned,
+    Underpriced,
+    /// The transaction with this hash has used the nonce, and may be the same payment.
+    Replaced(Hash),
+    /// Like [`Self::Replaced`], and this machine may have a record that only the user can resolve.
+    Repriced(Hash),
 }
 
 impl UnresolvedPayment {
     pub fn new(hash: Hash) -> Self {
-        Self { hash, message_id: None, is_pruned: false, is_underpriced: false }
+        Self { hash, message_id: None, cause: None }
+    }
+
+    /// Returns the payment with `hash`, whose nonce the payment `replacement` has used.
+    pub fn from_replacement(hash: Hash, replacement: Hash) -> Self {
+        Self { cause: Some(Cause::Replaced(replacement)), ..Self::new(hash) }
+    }
+
+    /// Adds the advice that `error` calls for.
+    pub fn with_cause(self, error: &ClientError) -> Self {
+        let cause = match error {
+            ClientError::Unresolved { cause, .. } => return self.with_cause(cause),
+            ClientError::OutcomePruned { .. } => Some(Cause::Pruned),
+            &ClientError::Repriced { replacement, .. } => Some(Cause::Repriced(replacement)),
+            _ => error.is_underpriced().then_some(Cause::Underpriced),
+        };
+        Self { cause, ..self }
     }
 
     /// Returns the payment of `message`, whose outcome is not final. Its id stands in for a pruned transaction's hash.
@@ -58,20 +82,35 @@ impl std::fmt::Display for UnresolvedPayment {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let command = if self.message_id == Some(self.hash) { "status --wait" } else { "resume" };
         let resume = format!("`interlane {command} {}`", self.hash);
-        match self.message_id {
-            Some(id) => write!(formatter, "message {id} was sent, so do not pay again; {resume} waits for its outcome"),
-            None if self.is_pruned => write!(
+        match (self.message_id, self.cause) {
+            (Some(id), _) => {
+                write!(formatter, "message {id} was sent, so do not pay again; {resume} waits for its outcome")
+            }
+            (None, Some(Cause::Replaced(replacement))) => write!(
+                formatter,
+                "its replacement may be this payment at a higher fee, so see `interlane status {replacement}` before \
+                 paying again"
+            ),
+            (None, Some(Cause::Repriced(replacement))) => write!(
+                formatter,
+                "its replacement may be this payment, so see `interlane status {replacement}` before paying again; \
+                 `interlane cancel {}` deletes the record",
+                self.hash
+            ),
+            (None, Some(Cause::Pruned)) => write!(
                 formatter,
                 "the payment may have happened; check the recipient's balance, then delete the record with `interlane cancel {}`",
                 self.hash
             ),
-            None if self.is_underpriced => write!(
+            (None, Some(Cause::Underpriced)) => write!(
                 formatter,
                 "the base fee has risen above the signed fee cap, and the payment may still happen if it falls; to pay \
                  the current price, run `interlane cancel {}`, and if that succeeds, send the payment again",
                 self.hash
             ),
-            None => write!(formatter, "the payment may still happen; run {resume} or `interlane cancel {}`", self.hash),
+            (None, None) => {
+                write!(formatter, "the payment may still happen; run {resume} or `interlane cancel {}`", self.hash)
+            }
         }
     }
 }
@@ -107,10 +146,11 @@ impl<'a> Payment<'a> {
             // The error below holds the same facts.
             let _ = print_json(&json);
         }
-        let cause = result.as_ref().err().and_then(anyhow::Error::downcast_ref);
-        let is_pruned = matches!(cause, Some(ClientError::OutcomePruned { .. }));
-        let is_underpriced = cause.is_some_and(ClientError::is_underpriced);
-        result.context(UnresolvedPayment { is_pruned, is_underpriced, ..unresolved })
+        let unresolved = match result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+            Some(error) => unresolved.with_cause(error),
+            None => unresolved,
+        };
+        result.context(unresolved)
     }
 
     /// Makes `transaction` this command's payment.

@@ -91,6 +91,10 @@ pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
                 let text = format!("Too late: transaction {hash} may have executed. This machine now forgets it.");
                 ("pruned", text, None, Err(error.into()))
             }
+            Err(error @ ClientError::Repriced { replacement, .. }) => {
+                let text = format!("Too late: the same call has executed as transaction {replacement}.");
+                ("tooLate", text, None, Err(error.into()))
+            }
             Err(error) => return Err(error.into()),
         };
         let json = json!({ "status": status, "transactionHash": hash, "messageIds": message_ids });

@@ -1,9 +1,11 @@
 //! `status`.
 
 use anyhow::{Context, Result, anyhow, bail};
-use interlane_client::{Client, ClientError, MessageStatus, NetworkFile, Partial, SignedTransaction, Status, parse};
+use interlane_client::{
+    Client, ClientError, DropReport, MessageStatus, NetworkFile, Partial, Rival, SignedTransaction, Status, parse,
+};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
-use interlane_rpc_types::{DropReason, ErrorCode, MessageStep, TransactionStatus};
+use interlane_rpc_types::{DropReason, ErrorCode, MessageStep};
 use serde_json::json;
 
 use super::CommonArgs;
@@ -108,6 +110,8 @@ async fn find_messages(
             && !is_replacement_final(client, hash, rival)
         {
             return Err(anyhow!(REPLACEMENT_NOTE).context(UnresolvedPayment::new(hash)));
+        } else if let Some(ClientError::NonceTaken { rival: Rival::Unknown, .. }) = cause {
+            delete_record(client, hash);
         } else if let Some(ClientError::NonceTaken { .. } | ClientError::TransactionReverted(_)) = cause {
             delete_record(client, hash);
             return result.context("nothing was sent");
@@ -136,7 +140,16 @@ async fn find_messages_by_hash(
     recorded: Option<&SignedTransaction>,
 ) -> Result<Vec<MessageStatus>> {
     let search_error = match client.find_messages(hash).await {
-        Ok(Some(messages)) => return Ok(messages),
+        Ok(Some(messages)) => {
+            if messages.is_empty()
+                && let Some((chain, forced_hash)) = client.find_forced_transaction(hash).await.unwrap_or_default()
+            {
+                let name = get_chain_name(client.network(), chain);
+                print_diagnostic(format!("this transaction has forced transaction {forced_hash} into {name}"));
+                return Box::pin(find_messages_by_hash(client, forced_hash, should_wait, None)).await;
+            }
+            return Ok(messages);
+        }
         Err(error @ ClientError::TransactionReverted(_)) => return Err(error.into()),
         result => result.err(),
     };
@@ -146,16 +159,22 @@ async fn find_messages_by_hash(
     };
     let Some(transaction @ SignedTransaction { chain, .. }) = transaction else {
         let drop_report = client.find_drop_report(hash).await;
-        if let Some(error) = search_error {
-            let reason = drop_report.and_then(|report| report.reason);
+        if let Some(DropReport { nonce, replacement: Some(replacement), .. }) = drop_report {
+            let cause = anyhow!("a node reports that transaction {hash} had nonce {nonce}, which a payment has used");
+            return Err(cause.context(UnresolvedPayment::from_replacement(hash, replacement)));
+        } else if let Some(error) = search_error {
+            let reason = drop_report.map(|report| report.reason);
             let report =
                 reason.map(|reason| format!(" (one node reports it as dropped: {reason})")).unwrap_or_default();
             return Err(error)
                 .context(format!("cannot search every chain for {hash}, which may have executed{report}"));
-        } else if let Some(TransactionStatus { nonce, reason: Some(reason), .. }) = drop_report {
+        } else if let Some(DropReport { sender, nonce, reason, .. }) = drop_report {
             let risk = format!("; whoever has its bytes can submit it again while nonce {nonce} is unused");
             let risk = if reason == DropReason::NonceUsed { "" } else { &risk };
-            bail!("transaction {hash} has not executed, and a node reports it as dropped: {reason}{risk}");
+            bail!(
+                "transaction {hash} has not executed, and a node reports it as dropped: {reason}{risk}; its wallet may \
+                 have signed it again, so see `interlane status {sender}` before paying again"
+            );
         }
         bail!("no chain knows a message or transaction {hash}");
     };
@@ -169,12 +188,15 @@ async fn find_messages_by_hash(
             return client.get_transaction_messages(chain, hash).await?.context("the receipt is unavailable; retry");
         }
         Ok(None) => {
-            let reason = client.find_drop_report(hash).await.and_then(|report| report.reason);
+            let reason = client.find_drop_report(hash).await.map(|report| report.reason);
             let report = reason.map(|reason| format!(", and a node reports it as dropped: {reason}"));
             let name = get_chain_name(client.network(), chain);
             anyhow!("transaction {hash} has not executed on {name}{}", report.unwrap_or_default())
         }
         Err(error @ (ClientError::NonceTaken { .. } | ClientError::OutcomePruned { .. })) => return Err(error.into()),
+        Err(error @ ClientError::Repriced { replacement, .. }) => {
+            return Err(error).context(UnresolvedPayment::from_replacement(hash, replacement));
+        }
         Err(error) => error.into(),
     };
     Err(cause.context(UnresolvedPayment::new(hash)))

@@ -41,6 +41,10 @@ pub enum ClientError {
     /// The transaction can never execute.
     #[error("transaction {hash} can never execute: {rival} has used nonce {nonce}")]
     NonceTaken { nonce: u64, hash: Hash, rival: Rival },
+    /// The transaction can never execute, but the same call has executed with its nonce and a higher fee. That is
+    /// either this payment, which its wallet has signed again, or an equal one.
+    #[error("transaction {replacement} has replaced {hash} with the same call at a higher fee, and has executed")]
+    Repriced { hash: Hash, replacement: Hash },
     /// The transaction cannot execute any more, but it may have executed.
     #[error(
         "nonce {nonce} is used, and the nodes have pruned the history that shows whether transaction {hash} used it"

@@ -56,6 +56,7 @@ pub use interlane_rpc_types::{MessageStatus, NetworkFile, Status};
 pub use overview::*;
 pub use receipts::{Rival, TransactionReceipt};
 pub use relay::*;
+pub use search::DropReport;
 pub use send::*;
 pub use signing::{SignedTransaction, TransactionRequest};
 pub use verifier::*;

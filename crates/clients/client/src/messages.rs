@@ -4,6 +4,7 @@
 //! reason and the follow-on messages are as two endpoints report them.
 
 use futures::future::select_all;
+use interlane_execution::compute_return_hash;
 use interlane_primitives::{ChainId, MessageId, QueueKind, ReturnReason};
 use interlane_rpc_types::{
     ChannelProof, DeliveryProof, ErrorCode, InterlaneApiClient, MessageStatus, OutcomeProof, Status,
@@ -31,7 +32,24 @@ impl Client {
         is_unavailable: impl Fn(ChainId) -> bool,
     ) -> Result<Option<MessageStatus>, ClientError> {
         let Some(message) = self.prove_message(source, id, is_unavailable).await? else { return Ok(None) };
-        Ok(Some(self.confirm_steps(message).await))
+        let (message, finality_wait) =
+            tokio::join!(self.confirm_steps(message.clone()), self.describe_unfinalized_step(&message));
+        Ok(Some(MessageStatus { waiting_for: finality_wait.or(message.waiting_for), ..message }))
+    }
+
+    /// Returns what `message` waits for if an endpoint has executed its next step. The source's endpoints may not
+    /// follow the destination, and then name a relayer.
+    async fn describe_unfinalized_step(&self, message: &MessageStatus) -> Option<String> {
+        let (step, chain, hash) = match message.status {
+            Status::Sent => ("delivery", message.destination, message.id),
+            Status::Reverted | Status::Expired => ("return", message.source, compute_return_hash(message.id)),
+            _ => return None,
+        };
+        let find_receipt = |rpc: HttpClient| async move {
+            ignore_pruning(rpc.get_messages_by_transaction(hash).await.map_err(ClientError::from))
+        };
+        self.query_nodes(chain, find_receipt).await.ok()??;
+        Some(format!("the base layer to finalize its {step} on chain {chain}"))
     }
 
     /// Returns the proved status of a message, with the steps that one endpoint reports.

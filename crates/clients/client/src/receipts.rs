@@ -67,7 +67,8 @@ pub enum Rival {
     Independent,
     /// It is an empty transfer to its sender.
     Cancellation,
-    /// It was not found, so it may be a cancellation. A majority of the endpoints has no receipt of the loser.
+    /// It was not found, so it may be a cancellation, or the same call at a higher fee. A majority of the endpoints has
+    /// no receipt of the loser.
     Unknown,
 }
 
@@ -75,7 +76,8 @@ impl std::fmt::Display for Rival {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Cancellation => "a cancellation",
-            Self::Independent | Self::Unknown => "another transaction of the wallet",
+            Self::Independent => "another transaction of the wallet",
+            Self::Unknown => "another transaction of the wallet, which may be this one at a higher fee,",
         })
     }
 }
@@ -98,8 +100,20 @@ struct TransactionSummary {
 enum Replacement {
     /// It proved the receipt of that transaction.
     Proved(Rival),
+    /// It proved the success of the transaction with this hash, which makes the same call at a higher fee.
+    Repriced(Hash),
     /// It proved that the nonce is used, and then claimed to have no receipt of ours.
     Reported,
+}
+
+impl Replacement {
+    fn into_error(self, &SignedTransaction { nonce, hash, .. }: &SignedTransaction) -> ClientError {
+        match self {
+            Self::Proved(rival) => ClientError::NonceTaken { nonce, hash, rival },
+            Self::Repriced(replacement) => ClientError::Repriced { hash, replacement },
+            Self::Reported => ClientError::NonceTaken { nonce, hash, rival: Rival::Unknown },
+        }
+    }
 }
 
 impl Client {
@@ -144,8 +158,8 @@ impl Client {
         self.limit_time(format!("the finalization of transaction {hash}"), last_failure, future).await
     }
 
-    /// Waits without a timeout for the receipt of `transaction`, for [`ClientError::NonceTaken`] or for
-    /// [`ClientError::OutcomePruned`]. It submits nothing.
+    /// Waits without a timeout for the receipt of `transaction`, for [`ClientError::NonceTaken`],
+    /// [`ClientError::Repriced`] or [`ClientError::OutcomePruned`]. It submits nothing.
     pub(crate) async fn observe_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -158,16 +172,13 @@ impl Client {
         let wait_for_replacement = async {
             let interval = self.parameters().finality_wait().min(MAX_POLL_INTERVAL) / 2;
             sleep(interval * 3).await;
-            let get_proved_rival = |found: &[Replacement]| match found.last() {
-                Some(&Replacement::Proved(rival)) => Some(rival),
-                _ => None,
-            };
-            let is_sufficient = |found: &[Replacement]| get_proved_rival(found).is_some() || found.len() >= quorum;
+            let is_sufficient =
+                |found: &[Replacement]| !matches!(found.last(), Some(Replacement::Reported)) || found.len() >= quorum;
             let find_replacement = |rpc| self.find_replacement(rpc, transaction);
             let found = endpoints
                 .poll_each(interval, |error| last_failure.record_error(error), find_replacement, is_sufficient)
                 .await;
-            get_proved_rival(&found).unwrap_or(Rival::Unknown)
+            found[found.len() - 1]
         };
         // Without a quorum, as with one URL, only the rival's proof decides, so every block is searched.
         let wait_for_rival = async {
@@ -191,8 +202,8 @@ impl Client {
         tokio::select! {
             biased;
             receipt = self.poll_receipt(chain, hash, last_failure) => receipt,
-            rival = wait_for_replacement => Err(ClientError::NonceTaken { nonce, hash, rival }),
-            rival = wait_for_rival => Err(ClientError::NonceTaken { nonce, hash, rival }),
+            replacement = wait_for_replacement => Err(replacement.into_error(transaction)),
+            replacement = wait_for_rival => Err(replacement.into_error(transaction)),
             () = wait_for_pruning => Err(ClientError::OutcomePruned { nonce, hash }),
         }
     }
@@ -258,14 +269,18 @@ impl Client {
         let last_block = if has_receipt.is_some() { block_number } else { 0 };
         let numbers = list_block_numbers(transaction.first_block, last_block).take(MAX_REPLACEMENT_BLOCKS);
         let search = timeout(self.options.timeout / 2, self.prove_replacement(&rpc, transaction, numbers));
-        if let Ok(Ok(Some(rival))) = search.await {
-            return Ok(Some(Replacement::Proved(rival)));
+        if let Ok(Ok(Some(replacement))) = search.await {
+            return Ok(Some(replacement));
         }
         Ok(has_receipt.map(|_| Replacement::Reported))
     }
 
     /// Searches all blocks that can hold another transaction with the nonce of `transaction`, and proves it.
-    async fn find_rival(&self, rpc: HttpClient, transaction: &SignedTransaction) -> Result<Option<Rival>, ClientError> {
+    async fn find_rival(
+        &self,
+        rpc: HttpClient,
+        transaction: &SignedTransaction,
+    ) -> Result<Option<Replacement>, ClientError> {
         let (account, last_block) = self.fetch_account(&rpc, transaction.chain, transaction.sender).await?;
         if account.nonce <= transaction.nonce || check_receipt_presence(&rpc, transaction).await? != Some(false) {
             return Ok(None);
@@ -292,18 +307,23 @@ impl Client {
         rpc: &HttpClient,
         transaction: &SignedTransaction,
         numbers: impl Iterator<Item = u64>,
-    ) -> Result<Option<Rival>, ClientError> {
+    ) -> Result<Option<Replacement>, ClientError> {
         let &SignedTransaction { chain, sender, nonce, hash, .. } = transaction;
-        let candidate = match search_payments(rpc, transaction).await {
+        let candidate = match search_payments(rpc, chain, sender, nonce).await {
             Ok(Some(payment)) => Some(payment),
             _ => search_blocks(rpc, transaction, numbers).await?,
         };
         let is_rival = |other: &SignedTransaction| (other.sender, other.nonce) == (sender, nonce) && other.hash != hash;
         let Some(other) = candidate.filter(is_rival) else { return Ok(None) };
-        // Between two empty transfers there is nothing to cancel.
-        let is_cancelled = other.is_cancellation() && !transaction.is_cancellation();
-        let rival = if is_cancelled { Rival::Cancellation } else { Rival::Independent };
-        Ok(self.fetch_receipt(rpc.clone(), chain, other.hash).await?.map(|_| rival))
+        let Some(receipt) = self.fetch_receipt(rpc.clone(), chain, other.hash).await? else { return Ok(None) };
+        Ok(Some(match (transaction.is_cancellation(), other.is_cancellation()) {
+            (false, true) => Replacement::Proved(Rival::Cancellation),
+            (false, false) if receipt.is_success && other.is_repricing_of(transaction) => {
+                Replacement::Repriced(other.hash)
+            }
+            // Between two empty transfers there is nothing to cancel.
+            _ => Replacement::Proved(Rival::Independent),
+        }))
     }
 }
 
@@ -330,12 +350,13 @@ async fn check_receipt_presence(
     Ok(has_receipt.or(has_first_block().await?.then_some(false)))
 }
 
-/// Searches the sender's newest payments for one with the nonce of `transaction`.
-async fn search_payments(
+/// Searches the newest payments of `sender` for one with `nonce`.
+pub(crate) async fn search_payments(
     rpc: &HttpClient,
-    transaction: &SignedTransaction,
+    chain: ChainId,
+    sender: Address,
+    nonce: u64,
 ) -> Result<Option<SignedTransaction>, ClientError> {
-    let &SignedTransaction { chain, sender, nonce, .. } = transaction;
     let page = PageRequest { cursor: None, limit: Some(MAX_REPLACEMENT_CANDIDATES) };
     let mut messages = rpc.get_messages_by_wallet(sender, Some(page)).await?.messages;
     messages.truncate(MAX_REPLACEMENT_CANDIDATES);

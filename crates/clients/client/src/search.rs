@@ -1,15 +1,27 @@
 //! Searches every chain for a hash.
 
 use futures::{StreamExt, stream};
-use interlane_primitives::{ChainId, Hash, MessageId};
-use interlane_rpc_types::{InterlaneApiClient, MessageStatus, Status, TransactionStage, TransactionStatus};
+use interlane_primitives::{Address, ChainId, Hash, MessageId};
+use interlane_rpc_types::{DropReason, InterlaneApiClient, MessageStatus, Status, TransactionStage, TransactionStatus};
 use jsonrpsee::http_client::HttpClient;
 use tokio::time::{Instant, sleep};
 
 use crate::messages::{fetch_known_steps, replace_status};
 use crate::overview::MAX_CONCURRENT_REQUESTS;
-use crate::receipts::fetch_transaction;
+use crate::receipts::{fetch_transaction, search_payments};
 use crate::{Client, ClientError, SignedTransaction};
+
+/// One node's report that it has dropped a transaction. It is not proved, and the transaction may still execute
+/// through another node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DropReport {
+    pub chain: ChainId,
+    pub sender: Address,
+    pub nonce: u64,
+    pub reason: DropReason,
+    /// A finalized payment with the same sender and nonce. It may be the dropped one at a higher fee.
+    pub replacement: Option<Hash>,
+}
 
 /// What one chain establishes about a hash.
 enum Finding {
@@ -59,14 +71,37 @@ impl Client {
         Ok(Some(transaction))
     }
 
-    /// Returns some node's report that it has dropped the transaction with `hash`. The report is not proved, and the
-    /// transaction may still execute through another node.
-    pub async fn find_drop_report(&self, hash: Hash) -> Option<TransactionStatus> {
-        let fetch_report = |rpc: HttpClient| async move {
+    /// Returns the rollup and the hash of the transaction that the ledger transaction with `hash` has forced, if any.
+    pub async fn find_forced_transaction(&self, hash: Hash) -> Result<Option<(ChainId, Hash)>, ClientError> {
+        let ledger = self.network().base.chain_id;
+        let transaction = self.query_nodes(ledger, |rpc| async move { fetch_transaction(&rpc, ledger, hash).await });
+        Ok(transaction.await?.and_then(|transaction| transaction.find_forced_transaction()))
+    }
+
+    /// Returns some node's report that it has dropped the transaction with `hash`.
+    pub async fn find_drop_report(&self, hash: Hash) -> Option<DropReport> {
+        let fetch_report = |rpc: HttpClient, chain| async move {
             let status = rpc.get_transaction_status(hash).await?;
-            Ok(status.filter(|status| status.hash == hash && status.status == TransactionStage::Dropped))
+            let status = status.filter(|status| status.hash == hash && status.status == TransactionStage::Dropped);
+            Ok(status.and_then(|TransactionStatus { sender, nonce, reason, .. }| {
+                Some(DropReport { chain, sender, nonce, reason: reason?, replacement: None })
+            }))
         };
-        self.search_every_node(|rpc, _| fetch_report(rpc)).await.ok()?
+        let report @ DropReport { chain, sender, nonce, .. } = self.search_every_node(fetch_report).await.ok()??;
+        let find_replacement = |rpc: HttpClient| async move {
+            let Some(payment) = search_payments(&rpc, chain, sender, nonce).await? else { return Ok(None) };
+            Ok(self.fetch_receipt(rpc, chain, payment.hash).await?.map(|receipt| receipt.hash))
+        };
+        Some(DropReport { replacement: self.query_nodes(chain, find_replacement).await.unwrap_or_default(), ..report })
+    }
+
+    /// Returns the pending messages of `chain` with the id or transaction `hash`. They have no proof, so two endpoints
+    /// must agree, unless only one answers.
+    pub async fn find_pending_messages(&self, chain: ChainId, hash: Hash) -> Result<Vec<MessageStatus>, ClientError> {
+        Ok(match self.fetch_report(chain, hash).await? {
+            Report::Pending(messages) => messages,
+            Report::NoMessages | Report::Finalized => Vec::new(),
+        })
     }
 
     /// Searches for something that any one node can hold alone, so that a majority's denial is not enough.
@@ -139,7 +174,11 @@ impl Client {
                 (Ok(Some(_)), _) => Ok(Some((true, vec![hash]))),
                 // A delivery's receipt has its message's id as its hash, and the source answers for that message.
                 (message, Ok(Some(receipt))) if receipt.is_delivery() => message.map(|_| None),
-                (_, Ok(Some(receipt))) => Ok(Some((receipt.is_success, receipt.list_message_ids()))),
+                (_, Ok(Some(receipt))) => Ok(Some(match receipt.find_consumed_message() {
+                    // A return's receipt stands for the message that it has paid back.
+                    Some(id) => (true, vec![id]),
+                    None => (receipt.is_success, receipt.list_message_ids()),
+                })),
                 (message, receipt) => message.and(receipt).map(|_| None),
             }
         };
@@ -174,11 +213,15 @@ impl Client {
         let fetch_messages = |rpc: HttpClient| async move {
             let (message, messages) =
                 tokio::join!(fetch_known_steps(&rpc, hash), rpc.get_messages_by_transaction(hash));
-            let message = message.ok().flatten().filter(|message| message.id == hash);
+            let message = message.map(|message| message.filter(|message| message.id == hash));
             let mut messages = match (message, messages.map_err(ClientError::from)) {
-                (Some(message), _) => vec![message],
-                (None, Err(ClientError::Refused { .. })) => Vec::new(),
-                (None, messages) => messages?.unwrap_or_default(),
+                (Ok(Some(message)), _) => vec![message],
+                (_, Ok(Some(messages))) => messages,
+                // A refusal says that the node has pruned or dropped something. Any other failure is no answer.
+                (Err(error), _) | (_, Err(error)) if !matches!(error, ClientError::Refused { .. }) => {
+                    return Err(error);
+                }
+                _ => Vec::new(),
             };
             // A destination takes a message's id for the hash of its delivery, and lists the follow-on messages.
             messages.retain(|message| message.source == chain && message.parent_message != Some(hash));

@@ -52,6 +52,25 @@ impl SignedTransaction {
         Transaction::recover(self.raw.0.clone(), self.chain)
             .is_ok_and(|fields| fields.to == Some(self.sender) && fields.value.is_zero() && fields.input.is_empty())
     }
+
+    /// Returns whether this makes the call of `original` at a higher fee, which is how wallets speed up a transaction.
+    pub(crate) fn is_repricing_of(&self, original: &Self) -> bool {
+        let [Ok(new), Ok(old)] =
+            [self, original].map(|signed| Transaction::recover(signed.raw.0.clone(), signed.chain))
+        else {
+            return false;
+        };
+        let is_dearer =
+            new.max_fee_per_gas > old.max_fee_per_gas || new.max_priority_fee_per_gas > old.max_priority_fee_per_gas;
+        is_dearer && (new.to, new.value, new.input) == (old.to, old.value, old.input)
+    }
+
+    /// Returns the rollup and the hash of the transaction that this ledger transaction asks the gateway to force.
+    pub fn find_forced_transaction(&self) -> Option<(ChainId, Hash)> {
+        let fields = Transaction::recover(self.raw.0.clone(), self.chain).ok()?;
+        let call = IGateway::forceTransactionCall::abi_decode(&fields.input).ok()?;
+        (fields.to == Some(GATEWAY_ADDRESS)).then(|| (ChainId(call.chainId), keccak256(call.transaction)))
+    }
 }
 
 /// What the endpoints establish about a sender.

@@ -43,7 +43,7 @@ impl Client {
     ///
     /// `on_signed` gets the transaction before any endpoint does. If it provably loses its nonce to a transaction that
     /// is not a cancellation, the request is signed again and `on_signed` gets the successor. After
-    /// [`ClientError::Unresolved`] the request may still execute; after any other error it never will.
+    /// [`ClientError::Unresolved`] the request may have executed, or still may; after any other error it never will.
     pub async fn send_transaction(
         &self,
         wallet: &Wallet,
@@ -105,7 +105,8 @@ impl Client {
 
     /// Submits `transaction` until it has a finalized receipt. This also resumes an unresolved transaction.
     ///
-    /// After [`ClientError::NonceTaken`] it can never execute. After any other error it still may.
+    /// After [`ClientError::NonceTaken`] it can never execute. After [`ClientError::Repriced`] its call has
+    /// executed under another hash. After any other error it still may execute.
     pub async fn execute_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -242,7 +243,7 @@ impl Client {
             match self.execute_transaction(&fee).await {
                 Ok(receipt) if receipt.is_success => return Ok(()),
                 Ok(receipt) => return Err(ClientError::TransactionReverted(receipt.hash)),
-                Err(ClientError::NonceTaken { .. }) => {}
+                Err(ClientError::NonceTaken { .. } | ClientError::Repriced { .. }) => {}
                 Err(error) => return Err(error),
             }
         }

@@ -3,18 +3,17 @@
 use alloy_primitives::Log;
 use alloy_sol_types::SolEventInterface;
 use futures::{FutureExt, StreamExt, stream};
-use interlane_client::{ClientError, TransactionReceipt};
+use interlane_client::{ClientError, DropReport, TransactionReceipt};
 use interlane_contracts::IGateway::IGatewayEvents;
-use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Hash};
-use interlane_rpc_types::{InterlaneApiClient, MessageStatus, Status};
-use jsonrpsee::http_client::HttpClient;
+use interlane_primitives::{Address, ChainId, GATEWAY_ADDRESS, Hash, MessageId};
+use interlane_rpc_types::{MessageStatus, Status};
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
 use serde::Serialize;
 
 use crate::Explorer;
 use crate::search::{MAX_CONCURRENT_LOOKUPS, SearchResult};
-use crate::tracking::{MessageKey, Outages, TrackedMessage};
+use crate::tracking::{Outages, TrackedMessage};
 
 const MAX_CACHED_TRANSACTIONS: usize = 4096;
 
@@ -25,11 +24,35 @@ pub(crate) struct TransactionSummary {
     chain: ChainId,
     is_success: bool,
     /// The messages that it sent, delivered or paid back.
-    message_count: usize,
+    steps: Vec<ReceiptStep>,
+    /// The rollup and the hash of the transaction that this ledger transaction has forced.
+    forced: Option<(ChainId, Hash)>,
 }
 
-/// The proved receipts of recently shown transactions, with their messages. They outlive an outage.
-pub(crate) struct ProvedTransactions(Mutex<Cache<Hash, (TransactionSummary, Vec<MessageKey>)>>);
+/// The status that a receipt gives a message. It is known even if the message's source is unavailable or pruned.
+#[derive(Clone, Copy, Serialize)]
+struct ReceiptStep {
+    source: ChainId,
+    id: MessageId,
+    status: Status,
+}
+
+/// A [`DropReport`], with its reason as a sentence.
+#[derive(Serialize)]
+pub(crate) struct DropSummary {
+    sender: Address,
+    reason: String,
+    replacement: Option<Hash>,
+}
+
+impl From<DropReport> for DropSummary {
+    fn from(DropReport { sender, reason, replacement, .. }: DropReport) -> Self {
+        Self { sender, reason: reason.to_string(), replacement }
+    }
+}
+
+/// The proved receipts of recently shown transactions. They outlive an outage.
+pub(crate) struct ProvedTransactions(Mutex<Cache<Hash, TransactionSummary>>);
 
 impl Default for ProvedTransactions {
     fn default() -> Self {
@@ -45,24 +68,28 @@ enum Finding {
     Pending(Vec<MessageStatus>),
 }
 
-/// Returns the message whose step `log`, on `chain`, records.
-fn decode_message_key(chain: ChainId, log: &Log) -> Option<MessageKey> {
-    match IGatewayEvents::decode_log(log).ok().filter(|_| log.address == GATEWAY_ADDRESS)?.data {
-        IGatewayEvents::MessageQueued(event) => Some((chain, event.messageId)),
-        IGatewayEvents::MessageRefunded(event) => Some((chain, event.messageId)),
-        IGatewayEvents::ValueReturned(event) => Some((chain, event.messageId)),
-        IGatewayEvents::MessageExecuted(event) => Some((ChainId(event.source), event.messageId)),
-        IGatewayEvents::MessageExpired(event) => Some((ChainId(event.source), event.messageId)),
-        _ => None,
-    }
+/// Returns the step that `log`, on `chain`, records.
+fn decode_step(chain: ChainId, log: &Log) -> Option<ReceiptStep> {
+    let event = IGatewayEvents::decode_log(log).ok().filter(|_| log.address == GATEWAY_ADDRESS)?.data;
+    let (source, id, status) = match event {
+        IGatewayEvents::MessageQueued(event) => (chain, event.messageId, Status::Sent),
+        IGatewayEvents::MessageRefunded(event) => (chain, event.messageId, Status::Refunded),
+        IGatewayEvents::ValueReturned(event) => (chain, event.messageId, Status::Returned),
+        IGatewayEvents::MessageExecuted(event) => {
+            (ChainId(event.source), event.messageId, if event.success { Status::Executed } else { Status::Reverted })
+        }
+        IGatewayEvents::MessageExpired(event) => (ChainId(event.source), event.messageId, Status::Expired),
+        _ => return None,
+    };
+    Some(ReceiptStep { source, id, status })
 }
 
 impl Explorer {
     /// Searches every chain for `hash`. A proved answer ends the search, whatever the other chains say.
     pub(crate) async fn find_hash(&self, hash: Hash) -> SearchResult {
         let known_transaction = self.proved_transactions.0.lock().get(&hash).cloned();
-        if let Some((summary, keys)) = known_transaction {
-            return self.describe_transaction(summary, keys).await;
+        if let Some(summary) = known_transaction {
+            return self.describe_transaction(summary).await;
         }
         let known_source = self.proved_messages.get(hash).map(|known| known.message.source);
         let chains = known_source.map_or_else(|| self.list_chains(), |source| vec![source]);
@@ -89,7 +116,7 @@ impl Explorer {
                 self.list_unlisted_chains()
             );
             result.unresolved_chain = unresolved_chain;
-            result.drop_reason = drop_report.and_then(|report| report.reason).map(|reason| reason.to_string());
+            result.drop_report = drop_report.map(Into::into);
             result.unavailable_chains.extend(unlisted_chains);
         }
         result
@@ -105,28 +132,39 @@ impl Explorer {
 
     async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Finding, ClientError> {
         // Pending messages are read first, so that one that is finalized meanwhile is found in either form.
-        let pending = self.find_pending_messages(chain, hash).await;
+        let pending = self.client.find_pending_messages(chain, hash).await;
         let outages = Outages::default();
         match tokio::join!(self.track_message((chain, hash), &outages), self.client.get_receipt(chain, hash)) {
             (Ok(Some(tracked)), _) => Ok(Finding::Message(Box::new(tracked))),
             (_, Ok(Some(receipt))) => Ok(Finding::Receipt(receipt)),
-            (Err(error), _) | (_, Err(error)) if pending.is_empty() => Err(error),
-            _ => Ok(Finding::Pending(pending)),
+            (Err(error), _) | (_, Err(error)) if pending.as_ref().is_ok_and(Vec::is_empty) => Err(error),
+            _ => pending.map(Finding::Pending),
         }
     }
 
     async fn describe_receipt(&self, chain: ChainId, receipt: TransactionReceipt) -> SearchResult {
-        let mut keys: Vec<_> = receipt.logs.iter().filter_map(|log| decode_message_key(chain, log)).collect();
+        let TransactionReceipt { hash, is_success, logs, .. } = receipt;
+        let mut steps: Vec<_> = logs.iter().filter_map(|log| decode_step(chain, log)).collect();
         // A delivery's hash is its message's id, and that message's page links to the others.
-        if let Some(&key) = keys.iter().find(|(_, id)| *id == receipt.hash) {
-            keys = vec![key];
+        if let Some(&step) = steps.iter().find(|step| step.id == hash) {
+            steps = vec![step];
         }
-        let summary = TransactionSummary { chain, is_success: receipt.is_success, message_count: keys.len() };
-        self.proved_transactions.0.lock().insert(receipt.hash, (summary.clone(), keys.clone()));
-        self.describe_transaction(summary, keys).await
+        let may_force = is_success && steps.is_empty() && chain == self.client.network().base.chain_id;
+        let forced = match if may_force { self.client.find_forced_transaction(hash).await } else { Ok(None) } {
+            Ok(forced) => forced,
+            Err(error) => {
+                let mut result = SearchResult::default();
+                result.record_failure(chain, &error);
+                return result;
+            }
+        };
+        let summary = TransactionSummary { chain, is_success, steps, forced };
+        self.proved_transactions.0.lock().insert(hash, summary.clone());
+        self.describe_transaction(summary).await
     }
 
-    async fn describe_transaction(&self, summary: TransactionSummary, keys: Vec<MessageKey>) -> SearchResult {
+    async fn describe_transaction(&self, summary: TransactionSummary) -> SearchResult {
+        let keys = summary.steps.iter().map(|step| (step.source, step.id)).collect();
         let mut result = SearchResult::default();
         result.transaction = Some(summary);
         for ((source, _), tracked) in self.track_messages(keys).await {
@@ -137,20 +175,5 @@ impl Explorer {
             }
         }
         result
-    }
-
-    /// Returns the pending messages with the id or transaction `hash`. They have no proof, so two endpoints must agree.
-    async fn find_pending_messages(&self, chain: ChainId, hash: Hash) -> Vec<MessageStatus> {
-        let request = |rpc: HttpClient| async move {
-            let (by_id, by_transaction) =
-                tokio::join!(rpc.get_message_status(hash), rpc.get_messages_by_transaction(hash));
-            let mut messages = by_transaction.ok().flatten().unwrap_or_else(|| Vec::from_iter(by_id.ok().flatten()));
-            messages.retain(|message| message.source == chain && message.status == Status::Pending);
-            Ok(messages)
-        };
-        let answers = self.collect_answers(chain, request).await.unwrap_or_default();
-        let quorum = self.client.network().find_chain(chain).map_or(1, |entry| entry.rpc_urls.len()).min(2);
-        let has_quorum = |answer: &&Vec<_>| answers.iter().filter(|other| other == answer).count() >= quorum;
-        answers.iter().filter(|answer| !answer.is_empty()).find(has_quorum).cloned().unwrap_or_default()
     }
 }

@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
 use crate::Explorer;
-use crate::hash_lookup::TransactionSummary;
+use crate::hash_lookup::{DropSummary, TransactionSummary};
 use crate::proofs::StepProofs;
 use crate::tracking::{MessageKey, Outages, TrackedMessage};
 use crate::wallet_lookup::WalletSummary;
@@ -54,8 +54,7 @@ pub(crate) struct SearchResult {
     pub transaction: Option<TransactionSummary>,
     /// The chain of a signed transaction that a node has, and whose nonce is provably unused.
     pub unresolved_chain: Option<ChainId>,
-    /// Why some node says that it dropped the transaction. This is not proved.
-    pub drop_reason: Option<String>,
+    pub drop_report: Option<DropSummary>,
     pub wallet: Option<WalletSummary>,
     /// The chains that gave no usable answer, and may have what is missing.
     pub unavailable_chains: BTreeSet<ChainId>,
@@ -82,7 +81,7 @@ impl SearchResult {
         is_exhaustive
             && self.is_empty()
             && self.unresolved_chain.is_none()
-            && self.drop_reason.is_none()
+            && self.drop_report.is_none()
             && self.wallet.is_none()
     }
 }

@@ -22,7 +22,7 @@ const DELIVERY_TITLES = {
 };
 
 const createCode = (text) => createElement("code", {}, text);
-const createLink = (query, text = query) =>
+export const createLink = (query, text = query) =>
   createElement("a", { href: `#${new URLSearchParams({ query })}` }, createCode(text));
 
 export const isFinal = ({ status }) => ["executed", "returned", "refunded"].includes(status);
@@ -113,26 +113,25 @@ function describeRevert({ revertReason, revertData }) {
 }
 
 /** Returns what happens next to a message that is not final, and what its sender can do. */
-function describeNextStep({ id, status, content, unavailableChain, ...channel }, { getChainName, baseTimeMs }) {
-  const [source, destination] = [channel.source, channel.destination].map(getChainName);
+function describeNextStep({ id, source, status, content, waitingFor, unavailableChain }, { getChainName, baseTimeMs }) {
+  if (status === "pending") {
+    const reporter = unavailableChain == null ? "Nodes report" : "No node answers now. Nodes reported";
+    return [
+      `Waiting for ${getChainName(source)} to finalize it. ${reporter} this message, but it has no proof and can still be revoked.`,
+    ];
+  }
   if (unavailableChain != null) {
     return [
       `No node of ${getChainName(unavailableChain)} answers, so a later step may have happened. The steps above are final. Do not pay again. Retrying.`,
     ];
   }
-  if (status === "pending") {
-    return [
-      `Waiting for ${source} to finalize it. Nodes report this message, but it has no proof and can still be revoked.`,
-    ];
-  }
-  const remedy = [
+  const isLate = status === "sent" && content.deadlineMs !== "0" && Number(content.deadlineMs) < baseTimeMs;
+  return [
+    `Waiting for ${waitingFor.replace(/\bchain (\d+)/g, (_, chainId) => getChainName(Number(chainId)))}.`,
+    isLate ? " Its deadline has passed, but a delivery from before then still executes it. Do not pay again." : null,
     " The value is safe in escrow. If no relayer acts, anyone can finish it with ",
     createCode(`interlane status ${id} --relay`),
   ];
-  if (status !== "sent") return [`Waiting for a relayer to deliver the return to ${source}.`, ...remedy];
-  const isLate = content.deadlineMs !== "0" && Number(content.deadlineMs) < baseTimeMs;
-  const deadlineNote = isLate ? " Its deadline has passed, so a delivery from now on can only refund it." : "";
-  return [`Waiting for a relayer to deliver it to ${destination}, and for finality there.${deadlineNote}`, ...remedy];
 }
 
 export function renderMessage(message, { assets, proofs }, context) {

@@ -1,23 +1,32 @@
 /** Search results, with what they may lack and why. */
 
-import { createElement, createSection } from "./elements.js";
-import { isFinal, renderMessage, renderMessageList } from "./messages.js";
+import { createElement, createSection, shortenHash } from "./elements.js";
+import { createLink, isFinal, renderMessage, renderMessageList } from "./messages.js";
 import { formatChains } from "./outages.js";
 
 const STAGES = ["pending", "sent", "executed", "reverted", "returned", "expired", "refunded"];
 const UNSEEN_TRANSACTION_NOTE =
   "A transaction that was submitted can still execute, so do not pay again. This page keeps searching.";
+/** What a receipt alone says about a message. */
+const STEP_NOTES = {
+  sent: "was sent. Its outcome is unknown, so do not pay again.",
+  executed: "executed, so its recipient was paid.",
+  reverted: "reverted, so its recipient was not paid. The value goes back to its sender.",
+  expired: "expired, so its recipient was not paid. The value goes back to its sender.",
+  returned: "reverted, so its recipient was not paid. Its sender has the value back.",
+  refunded: "expired, so its recipient was not paid. Its sender has the value back.",
+};
 
 export const EMPTY_RESULT = { messages: [], unavailableChains: [], prunedChains: [], assets: [], proofs: [] };
 
-/** Returns `next`, with everything proved that `previous` has and it lacks, as after an outage or a restart. */
+/** Returns `next`, with everything that `previous` has and it lacks, as after an outage or a restart. */
 export function mergeResults(previous, next) {
-  const proved = new Map(
-    previous.messages.filter(({ status }) => status !== "pending").map((entry) => [entry.id, entry]),
-  );
+  // Only its source can revoke a pending message.
+  const isKept = ({ status, source }) => status !== "pending" || next.unavailableChains.includes(source);
+  const kept = new Map(previous.messages.filter(isKept).map((entry) => [entry.id, entry]));
   const selectLater = (message) => {
-    const known = proved.get(message.id);
-    proved.delete(message.id);
+    const known = kept.get(message.id);
+    kept.delete(message.id);
     return known && STAGES.indexOf(known.status) > STAGES.indexOf(message.status) ? known : message;
   };
   const messages = next.messages.map(selectLater);
@@ -25,7 +34,7 @@ export function mergeResults(previous, next) {
   if (!next.wallet || next.unavailableChains.length > 0) {
     const markUnconfirmed = (entry) =>
       isFinal(entry) ? entry : { ...entry, unavailableChain: entry.unavailableChain ?? entry.source };
-    messages.push(...[...proved.values()].map(markUnconfirmed));
+    messages.push(...[...kept.values()].map(markUnconfirmed));
   }
   return {
     ...next,
@@ -38,7 +47,7 @@ export function mergeResults(previous, next) {
 
 /** Returns whether no later search can change `result`. */
 export function isResultFinal({ messages, transaction, wallet, proofs }) {
-  const isComplete = transaction ? messages.length === transaction.messageCount : messages.length > 0;
+  const isComplete = transaction ? messages.length === transaction.steps.length : messages.length > 0;
   const proofCount = messages.length !== 1 ? 0 : messages[0].status === "executed" ? 2 : 3;
   return !wallet && isComplete && messages.every(isFinal) && proofs.filter(Boolean).length >= proofCount;
 }
@@ -62,26 +71,51 @@ function listWalletNotes({ messages, wallet, unavailableChains, prunedChains }, 
       `This address has transactions on ${formatChains(wallet.pendingChains, getChainName)} that are not final yet, and may be payments.`,
     !wallet.isBacklogScanned && "Not every undelivered message was examined, so an incoming payment may be missing.",
     wallet.hasOlderMessages && "This address has older messages.",
+    "Transfers within one chain are not listed.",
     "A payment is listed once its source has finalized it. Until then, search for its transaction hash.",
   ];
 }
 
-function listHashNotes(
-  { messages, transaction, unresolvedChain, dropReason, unavailableChains, prunedChains },
-  getChainName,
-) {
-  if (transaction) {
-    const chain = getChainName(transaction.chain);
-    if (transaction.messageCount > 0)
-      return [
-        `This transaction is final on ${chain}, and holds steps of ${transaction.messageCount} cross-chain message${transaction.messageCount === 1 ? "" : "s"}.`,
-      ];
+function listTransactionNotes({ messages, transaction }, getChainName) {
+  const { steps, forced, isSuccess } = transaction;
+  const chain = getChainName(transaction.chain);
+  if (steps.length > 0) {
+    const unlisted = steps.filter((step) => !messages.some(({ id }) => id === step.id));
     return [
-      transaction.isSuccess
-        ? `This transaction succeeded on ${chain}, and sent no cross-chain message. This is final.`
-        : `This transaction failed on ${chain}, so nothing was sent. This is final.`,
+      ...unlisted.map(({ id, status }) => ["Message ", createLink(id, shortenHash(id)), ` ${STEP_NOTES[status]}`]),
+      `This hash has a final receipt on ${chain}, with steps of ${steps.length} cross-chain message${steps.length === 1 ? "" : "s"}.`,
     ];
   }
+  if (forced) {
+    const [rollup, hash] = [getChainName(forced[0]), forced[1]];
+    return [
+      ["This transaction has forced transaction ", createLink(hash, shortenHash(hash)), ` into ${rollup}.`],
+      "That one holds the payment, if any, and its page has the outcome.",
+    ];
+  }
+  return [
+    isSuccess
+      ? `This transaction succeeded on ${chain}, and sent no cross-chain message. This is final.`
+      : `This transaction failed on ${chain}, so nothing was sent. This is final.`,
+  ];
+}
+
+function listDropNotes({ sender, reason, replacement }) {
+  const report = `A node reports that it dropped this transaction: ${reason}. That is not proved.`;
+  if (replacement) {
+    const link = createLink(replacement, shortenHash(replacement));
+    return [report, ["Its replacement, ", link, ", may be this payment at a higher fee. Open it before paying again."]];
+  }
+  return [
+    report,
+    ["Its wallet may have signed it again, so look for the payment under its sender, ", createLink(sender), "."],
+    "If it is neither there nor waiting for finality, cancel it with that wallet before paying again.",
+  ];
+}
+
+function listHashNotes(result, getChainName) {
+  const { messages, transaction, unresolvedChain, dropReport, unavailableChains, prunedChains } = result;
+  if (transaction) return listTransactionNotes(result, getChainName);
   if (messages.length > 0) return [];
   if (unresolvedChain != null) {
     return [
@@ -89,10 +123,7 @@ function listHashNotes(
       UNSEEN_TRANSACTION_NOTE,
     ];
   }
-  const dropNotes = dropReason != null && [
-    `A node reports that it dropped this transaction: ${dropReason}.`,
-    "That is not proved. Before paying again, cancel it with the wallet that signed it.",
-  ];
+  const dropNotes = dropReport && listDropNotes(dropReport);
   if (unavailableChains.length + prunedChains.length === 0)
     return dropNotes || ["No chain has a message or transaction with this hash yet.", UNSEEN_TRANSACTION_NOTE];
   return [
@@ -104,7 +135,7 @@ function listHashNotes(
 
 export function renderResult(result, context) {
   const { messages, transaction, wallet } = result;
-  if (messages.length === 1 && !wallet && (transaction?.messageCount ?? 1) === 1)
+  if (messages.length === 1 && !wallet && (transaction?.steps.length ?? 1) === 1)
     return renderMessage(messages[0], result, context);
   const notes = [
     ...(wallet ? listWalletNotes : listHashNotes)(result, context.getChainName),
@@ -118,7 +149,7 @@ export function renderResult(result, context) {
       "Messages",
       messages.length > 0 ? renderMessageList(result, context) : null,
       nextPage && createElement("a", nextPage, "Show older messages"),
-      ...notes.filter(Boolean).map((note) => createElement("p", {}, note)),
+      ...notes.filter(Boolean).map((note) => createElement("p", {}, ...[note].flat())),
     ),
   ];
 }
