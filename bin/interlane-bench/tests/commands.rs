@@ -58,6 +58,19 @@ async fn checks_balances_while_prices_rise() {
 }
 
 #[tokio::test]
+async fn reports_the_memory_of_limited_states() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let arguments = ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, "--data-dir=data"];
+    let limit = ["--set=hardware.state_memory_mib=64", "--set=faults=[]"];
+    assert_exit_code(&run_program(directory.path(), &[&arguments[..], &limit].concat()).await, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    assert!(report["state"]["peak_memory_mib"].as_f64() > Some(0.0), "{}", report["state"]);
+    let topology = Topology::read(&directory.path().join("data/topology.toml")).unwrap();
+    assert_eq!(topology.settings.rollup.state_memory_bytes, Some(64 << 20));
+}
+
+#[tokio::test]
 async fn partitions_a_leader_and_an_operator_while_wallets_poll() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let faults = "--set=faults=[\

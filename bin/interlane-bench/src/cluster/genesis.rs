@@ -34,8 +34,12 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
     }
 }
 
-/// Lifts the limit of queries for each client address if batches poll, because they come from few addresses.
-pub fn allow_polling(workload: &Workload, mut settings: Settings) -> Settings {
+/// Returns `settings` with what `workload` needs of every node.
+pub fn adapt_settings(workload: &Workload, mut settings: Settings) -> Settings {
+    if let Some(limit_mib) = workload.hardware.state_memory_mib {
+        settings.rollup.state_memory_bytes = Some(limit_mib << 20);
+    }
+    // Batches come from few addresses, so their polls would exceed the limit of one client.
     if workload.client.poll_interval_ms > 0 && workload.client.protocol == Protocol::Batch {
         settings.rpc.max_queries_per_second = NonZeroU32::new(1_000_000).expect("the rate is not 0");
     }

@@ -3,6 +3,7 @@
 mod affinity;
 pub mod genesis;
 pub mod resources;
+pub mod state_limits;
 pub mod telemetry;
 
 use std::convert::Infallible;

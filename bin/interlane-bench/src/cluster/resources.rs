@@ -104,6 +104,12 @@ pub fn read_usage(pid: u32) -> Option<Usage> {
     Some(Usage { cpu_s, memory_bytes: memory_kib * 1024 })
 }
 
+/// Returns how many bytes the process `pid` has read from a disk, not from the page cache.
+pub fn read_disk_bytes(pid: u32) -> Option<u64> {
+    let text = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
+    text.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+}
+
 /// Returns the machine's user, nice and system time.
 fn read_machine_cpu_s() -> Option<f64> {
     Some(sum_clock_ticks(std::fs::read_to_string("/proc/stat").ok()?.split_whitespace().skip(1).take(3)))

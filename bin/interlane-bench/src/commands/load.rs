@@ -116,7 +116,9 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         .iter()
         .map(|fault| FaultReport::for_skipped_fault(fault, "the runner did not start the nodes"))
         .collect();
-    let skipped_fields = Vec::from_iter(workload.network.is_impaired().then_some("network"));
+    let mut skipped_fields = Vec::from_iter(workload.network.is_impaired().then_some("network"));
+    skipped_fields.extend(workload.hardware.state_memory_mib.map(|_| "hardware.state_memory_mib"));
+    skipped_fields.extend((workload.hardware.state_page_cache == Some(false)).then_some("hardware.state_page_cache"));
     let mut measurements =
         Measurements { origin_unix_ms, record, faults, skipped_fields, setup_s, ..Measurements::default() };
     verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, !arguments.skip_audit).await;

@@ -10,7 +10,7 @@ use rayon::prelude::*;
 
 use super::WorkloadArguments;
 use crate::clock::read_unix_time_ms;
-use crate::cluster::genesis::{allow_polling, build_allocation, derive_spec, write_allocations};
+use crate::cluster::genesis::{adapt_settings, build_allocation, derive_spec, write_allocations};
 use crate::wallets::Wallets;
 
 /// The arguments of `allocate`.
@@ -52,7 +52,7 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
     let directory = HostDirectory::new(&arguments.common.data_dir)?;
     let Topology { hosts, settings, governors, governor_threshold, rollups: placed_rollups, .. } =
         Topology::read(&arguments.topology)?;
-    let settings = allow_polling(&workload, settings);
+    let settings = adapt_settings(&workload, settings);
     let mut topology =
         Topology { hosts, settings, governors, governor_threshold, ..derive_spec(&workload).create_topology()? };
     for rollup in &mut topology.rollups {

@@ -21,6 +21,7 @@ use timeline::TimelinePoint;
 
 use crate::clock::to_microseconds;
 use crate::cluster::resources::{MeanCores, ResourceLog};
+use crate::cluster::state_limits::StateUsage;
 use crate::cluster::telemetry::StageLatency;
 use crate::faults::FaultReport;
 use crate::record::{ClientRecord, Counters, OperationRecord, OperationStatus, Violations};
@@ -39,6 +40,7 @@ pub struct Measurements {
     pub origin_unix_ms: u64,
     pub record: ClientRecord,
     pub resources: ResourceLog,
+    pub state_usage: Option<StateUsage>,
     pub crashes: Option<Vec<String>>,
     /// The nodes that were not ready after the drain, and the endpoints that could not be compared.
     pub unresponsive: Vec<String>,
@@ -76,6 +78,8 @@ pub struct Report {
     cpu_cores: Option<MeanCores>,
     peak_memory_gib: Option<f64>,
     peak_memory_gib_by_role: BTreeMap<Role, f64>,
+    final_memory_gib_by_role: BTreeMap<Role, f64>,
+    state: Option<StateUsage>,
     stages: Vec<StageLatency>,
     faults: Vec<FaultReport>,
     crashes: Option<Vec<String>>,
@@ -90,6 +94,7 @@ impl Report {
         let mut checks: Vec<_> =
             workload.checks.par_iter().map(|check| checks::evaluate_check(workload, check, &measurements)).collect();
         checks.extend(checks::evaluate_runner_checks(&measurements));
+        checks.extend(measurements.state_usage.iter().flat_map(StateUsage::evaluate_checks));
         let faults = measurements.faults.iter().map(|fault| (format!("fault:{}", fault.name), fault.status));
         let fields = measurements.skipped_fields.iter().map(|field| (format!("field:{field}"), CheckStatus::NotRun));
         checks.extend(faults.chain(fields).map(|(name, status)| {
@@ -109,6 +114,8 @@ impl Report {
         let mut operations = BTreeMap::new();
         record.operations.iter().for_each(|entry| *operations.entry(entry.get_status()).or_default() += 1);
         let get_role_memory = |&role: &Role| Some((role, resources.compute_peak_memory_gib(|other| other == role)?));
+        let get_final_memory =
+            |&role: &Role| Some((role, resources.samples.last()?.sum_memory_gib(|other| other == role)));
         Self {
             version: REPORT_VERSION,
             workload: workload.name.clone(),
@@ -132,6 +139,8 @@ impl Report {
             cpu_cores: resources.compute_mean_cores(&window_us),
             peak_memory_gib: resources.compute_peak_memory_gib(|_| true),
             peak_memory_gib_by_role: process_counts.keys().filter_map(get_role_memory).collect(),
+            final_memory_gib_by_role: process_counts.keys().filter_map(get_final_memory).collect(),
+            state: measurements.state_usage,
             process_counts,
             stages: measurements.stages,
             faults: measurements.faults,

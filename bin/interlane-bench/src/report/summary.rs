@@ -44,6 +44,14 @@ impl fmt::Display for Report {
             writeln!(formatter, "{:18}{:6.2}", "load generator", cores.load_generator)?;
             writeln!(formatter, "{:18}{:6.2}", "other processes", cores.other_processes)?;
         }
+        if let Some(usage) = self.state.as_ref().and_then(|state| state.page_cache.as_ref()) {
+            writeln!(
+                formatter,
+                "\nstate files of one node: at most {:.0} MiB, of which {:.0} cached; all nodes read {:.0} MiB from disk",
+                usage.peak_file_mib, usage.peak_cached_mib, usage.disk_read_mib
+            )?;
+            usage.error.iter().try_for_each(|error| writeln!(formatter, "note: {error}"))?;
+        }
 
         writeln!(formatter, "\n{:32}{:10}{:>10}  {:14}bounds", "check", "level", "value", "status")?;
         for check in &self.checks {

@@ -58,6 +58,10 @@ pub struct Hardware {
     pub cores_per_machine: usize,
     pub memory_gib_per_machine: f64,
     pub client_machines: usize,
+    /// The memory of each node for its chains' states.
+    pub state_memory_mib: Option<usize>,
+    /// Whether the page cache may keep the state files. By default it may.
+    pub state_page_cache: Option<bool>,
 }
 
 /// Failure domains and minimum replica counts.

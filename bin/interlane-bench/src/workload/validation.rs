@@ -23,6 +23,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
         check_range(name, value, TIME_RANGE_S)?;
     }
     check_range("duration_s", workload.duration_s, 0.1..=*TIME_RANGE_S.end())?;
+    check_range("hardware.state_memory_mib", workload.hardware.state_memory_mib.unwrap_or(1), 1..=1 << 24)?;
     check_range("rollups.count", usize::from(workload.rollups.count), 1..=MAX_CHAINS - 1)?;
     let shares = workload.rollups.list_shares();
     ensure!(
