@@ -7,8 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use interlane_launcher::{
     AllocationFile, HostDirectory, NodeError, PidFile, PublicKeys, assemble_network, files, get_allocation_path,
-    get_unix_time_ms, import_allocations, keys, listen_for_termination, monitoring, supervise_nodes,
-    topology::Topology,
+    get_unix_time_ms, import_allocations, keys, listen_for_termination, logging, supervise_nodes, topology::Topology,
 };
 use interlane_rpc_types::NetworkFile;
 
@@ -166,7 +165,7 @@ pub async fn run_host(args: HostArgs) -> anyhow::Result<()> {
         return Ok(());
     }
     let nodes = retry_while_disk_full(configure_nodes)?;
-    monitoring::initialize_logging(&topology.settings.process)?;
+    logging::initialize_logging(&topology.settings.process)?;
     ensure!(!nodes.is_empty(), "host {} has no nodes", args.host);
     let executable = std::env::current_exe().context("cannot find the interlane program")?;
     let pid_path = directory.path().join(format!("{}.pid", args.host));

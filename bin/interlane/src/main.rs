@@ -93,6 +93,7 @@ fn main() -> ExitCode {
         Command::Registry(args) => run_async(registry::run(args)),
         Command::Change(args) => run_async(change::run(args)),
     };
+    interlane_launcher::logging::flush_logs();
     let Err(error) = result else { return ExitCode::SUCCESS };
     let text = format!("error: {error:#}");
     text.split(|character| character == '\n' && !quotes_network).for_each(output::print_diagnostic);

@@ -7,7 +7,7 @@ use interlane_client::{
     Client, ClientOptions, MessageStatus, NetworkFile, Status,
     parse::{parse_address, parse_chain, parse_hash},
 };
-use interlane_launcher::{ProcessSettings, listen_for_termination, monitoring};
+use interlane_launcher::{ProcessSettings, listen_for_termination, logging};
 use interlane_network::Network;
 use interlane_primitives::{Address, ChainId, Hash};
 use interlane_relayer::ClearingReport;
@@ -35,7 +35,7 @@ pub struct Args {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
-    monitoring::initialize_logging(&ProcessSettings::default())?;
+    logging::initialize_logging(&ProcessSettings::default())?;
     let network = interlane_launcher::create_endpoint(&Runtime::without_storage(), &file, None);
     if let [source, destination] = &args.channel[..] {
         return clear_channel(&network, &file, parse_chain(source, &file)?, parse_chain(destination, &file)?, None)

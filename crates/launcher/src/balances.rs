@@ -9,9 +9,25 @@ use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, is_reserved_a
 /// The columns in their default order. A header row can name another order, and further columns, which are ignored.
 const COLUMN_NAMES: [&str; 3] = ["address", "asset", "amount"];
 
-/// The first row's first separator is the file's. Spreadsheets use semicolons where the comma is the decimal mark.
-fn detect_delimiter(input: &[u8]) -> u8 {
-    input.iter().copied().find(|byte| b",;\t".contains(byte)).unwrap_or(b',')
+/// Spreadsheets use semicolons where the comma is the decimal mark.
+const DELIMITERS: [u8; 3] = *b",;\t";
+/// Floating-point numbers hold every whole number below this.
+const MAX_EXACT_FLOAT: Amount = 1 << f64::MANTISSA_DIGITS;
+
+fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<csv::StringRecord>> {
+    let mut builder = csv::ReaderBuilder::new();
+    builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes()).into_records()
+}
+
+/// Returns the delimiter that divides the header into its columns or, without a header, the first one in `text`.
+fn detect_delimiter(text: &str) -> u8 {
+    let divides_header = |&delimiter: &u8| {
+        let rows = read_rows(text, delimiter).map_while(Result::ok);
+        rows.take_while(|row| !row.iter().any(contains_address))
+            .any(|row| find_columns(&Vec::from_iter(row.iter().map(str::trim))).is_some())
+    };
+    let find_first = || text.bytes().find(|byte| DELIMITERS.contains(byte));
+    DELIMITERS.into_iter().find(divides_header).or_else(find_first).unwrap_or(b',')
 }
 
 /// Returns the index of each of [`COLUMN_NAMES`] in `header`, if it has them all.
@@ -31,11 +47,12 @@ fn is_split_number(amount: &str, next: &str) -> bool {
 
 /// Parses rows of an address, an asset symbol and an amount in the asset's smallest unit.
 pub(crate) fn parse_balances(input: &[u8], assets: &[AssetSpec]) -> Result<Allocation, String> {
-    let (mut builder, delimiter) = (csv::ReaderBuilder::new(), detect_delimiter(input));
-    builder.has_headers(false).flexible(true).delimiter(delimiter);
+    // A byte order mark selects UTF-16. The columns that count are ASCII, so the others may be in a legacy encoding.
+    let (text, ..) = encoding_rs::UTF_8.decode(input);
+    let delimiter = detect_delimiter(&text);
     let mut balances: BTreeMap<(Address, AssetIndex), Amount> = BTreeMap::new();
     let (mut columns, mut column_count) = (vec![0, 1, 2], COLUMN_NAMES.len());
-    for row in builder.from_reader(input).records() {
+    for row in read_rows(&text, delimiter) {
         let row = row.map_err(|error| error.to_string())?;
         // A cell that starts with a quote runs to the next one, over any number of rows.
         let mut multiline_cells = row.iter().filter_map(|field| field.split_once(['\r', '\n']));
@@ -102,13 +119,18 @@ fn parse_balance(text: &str) -> Result<Amount, String> {
     let is_rounded = text.split_once(['e', 'E']).is_some_and(|(mantissa, exponent)| {
         exponent.starts_with('+') || mantissa.bytes().filter(u8::is_ascii_digit).count() >= f64::DIGITS as usize
     });
-    if is_rounded {
+    // A fraction of zeros is that of a whole number, unless it has the length of a group of thousands.
+    let zero_fraction = text.split_once(['.', ',']).filter(|(_, fraction)| {
+        !fraction.is_empty() && fraction.len() != 3 && fraction.bytes().all(|digit| digit == b'0')
+    });
+    let text = zero_fraction.map_or(text, |(whole, _)| whole);
+    if is_rounded || (zero_fraction.is_some() && parse_amount(text, 0).is_ok_and(|amount| amount >= MAX_EXACT_FLOAT)) {
         return Err("a spreadsheet may have rounded the amount; format its column as text".into());
     }
     // Without an exponent, a point may be a thousands separator. A comma may be a decimal mark.
     let is_ambiguous = text.contains(',') || (text.contains('.') && !text.contains(['e', 'E']));
     let amount = parse_amount(text, 0).ok().filter(|_| !is_ambiguous);
-    amount.ok_or_else(|| "the amount is not a whole number of the asset's smallest unit".into())
+    amount.ok_or_else(|| "the amount is not a whole number of the asset's smallest unit, without separators".into())
 }
 
 #[cfg(test)]

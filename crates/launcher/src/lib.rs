@@ -19,6 +19,7 @@ mod host;
 mod identity;
 pub mod keys;
 pub mod local;
+pub mod logging;
 pub mod monitoring;
 mod pid_file;
 mod process;

@@ -1,8 +1,7 @@
-//! Logs, and the HTTP endpoints `/metrics` and `/ready`.
+//! The HTTP endpoints `/metrics` and `/ready`.
 
 use std::{
     collections::VecDeque,
-    io::IsTerminal,
     sync::{Arc, OnceLock},
     time::Duration,
 };
@@ -13,14 +12,13 @@ use hyper_util::{
     rt::{TokioExecutor, TokioIo},
     service::TowerToHyperService,
 };
+use interlane_network::Network;
 use interlane_primitives::NodeId;
-use interlane_runtime::DiskHealth;
 use metrics_exporter_prometheus::PrometheusBuilder;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
-use tracing_subscriber::EnvFilter;
 
-use crate::{LogFormat, NodeError, ProcessSettings, Services};
+use crate::{NodeError, Services, logging};
 
 /// Upper bounds of the histogram buckets, in seconds.
 const DURATION_BUCKETS: [f64; 24] = [
@@ -42,25 +40,10 @@ struct Readiness {
     not_ready_reason: Option<String>,
 }
 
-/// Sends the process's logs to standard error. Only the first call has an effect.
-pub fn initialize_logging(settings: &ProcessSettings) -> Result<(), NodeError> {
-    let directives = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| settings.log_filter.clone());
-    let filter = EnvFilter::try_new(&directives)
-        .map_err(|error| NodeError::Configuration(format!("invalid log filter {directives:?}: {error}")))?;
-    let builder =
-        tracing_subscriber::fmt().with_env_filter(filter).with_writer(std::io::stderr).log_internal_errors(false);
-    match settings.log_format {
-        LogFormat::Text => builder.with_ansi(std::io::stderr().is_terminal()).try_init().ok(),
-        LogFormat::Json => builder.json().flatten_event(true).try_init().ok(),
-    };
-    Ok(())
-}
-
 /// Starts to record metrics and to serve both endpoints. The node is not ready until `services` is set.
 pub(crate) async fn start_server(
     address: &str,
-    node_id: NodeId,
-    health: DiskHealth,
+    network: Network,
     services: Arc<OnceLock<Services>>,
 ) -> Result<(), NodeError> {
     let component = format!("the metrics server on {address}");
@@ -71,13 +54,16 @@ pub(crate) async fn start_server(
         builder.and_then(PrometheusBuilder::install_recorder).map_err(NodeError::for_component(&component))?;
     metrics::gauge!("interlane_node_start_time_seconds").set(crate::get_unix_time_ms() as f64 / 1000.0);
 
+    let node_id = network.node_id();
     let get_reason = move || {
-        let describe_start = || health.check_reports().and(Err("the node is starting".to_owned()));
-        services.get().map_or_else(describe_start, Services::get_readiness).err()
+        let describe_start = || network.runtime().disk_health().check_reports().and(Err("the node is starting".into()));
+        let reason = services.get().map_or_else(describe_start, Services::get_readiness).err()?;
+        Some(network.describe_dial_failures().into_iter().fold(reason, |reason, cause| format!("{reason}; {cause}")))
     };
     let (upkeep_recorder, get_metrics_reason) = (recorder.clone(), get_reason.clone());
     let render_metrics = async move || {
         metrics::gauge!("interlane_node_ready").set(u8::from(get_metrics_reason().is_none()));
+        metrics::counter!("interlane_node_dropped_log_lines_total").absolute(logging::count_dropped_lines());
         recorder.render()
     };
     let report_readiness = async move || {

@@ -17,7 +17,7 @@ use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
-    NodeConfig, NodeError, NodeSetup, Services, allocation, disk, identity::Identity, keys, monitoring,
+    NodeConfig, NodeError, NodeSetup, Services, allocation, disk, identity::Identity, keys, logging, monitoring,
     pid_file::PidFile, restart::RestartThread, services::wait_if_repairable,
 };
 
@@ -37,14 +37,14 @@ pub fn run_node_with(
     start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
 ) -> Result<(), NodeError> {
     let config = NodeConfig::read(config_path)?;
-    monitoring::initialize_logging(&config.settings.process)?;
+    logging::initialize_logging(&config.settings.process)?;
     // A node that has lost one of its tasks could look healthy while it does nothing.
     let report_panic = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
-        report_panic(panic);
         if !interlane_runtime::is_panic_caught() && !interlane_signatures::is_kernel_running() {
-            std::process::abort();
+            logging::abort_process(|| report_panic(panic));
         }
+        tracing::error!(%panic, "caught a panic");
     }));
     let Rlimit { maximum, .. } = getrlimit(Resource::Nofile);
     setrlimit(Resource::Nofile, Rlimit { current: maximum.or(Some(10_240)), maximum }).ok();
@@ -161,8 +161,7 @@ async fn start_node(
 
     let started_services = Arc::new(OnceLock::new());
     if let Some(address) = &listen.metrics {
-        monitoring::start_server(address, network.node_id(), runtime.disk_health().clone(), started_services.clone())
-            .await?;
+        monitoring::start_server(address, network.clone(), started_services.clone()).await?;
     }
     if let Some(address) = &listen.peer {
         network.listen(address).map_err(NodeError::for_component(&name))?;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::Command;
 use std::sync::mpsc;
 
-use crate::{NodeError, pid_file::PidFile};
+use crate::{NodeError, logging::flush_logs, pid_file::PidFile};
 
 /// A thread that keeps the priority of the process's start, because the new program inherits that of its caller.
 pub(crate) struct RestartThread {
@@ -29,6 +29,7 @@ impl RestartThread {
 
     /// Passes on `pid_file` as the standard input, so that its lock is never released. Returns only if the restart fails.
     pub fn restart_process(self, pid_file: PidFile) -> NodeError {
+        flush_logs();
         self.requests.send(pid_file).ok();
         let error = self.thread.join().ok().flatten().unwrap_or_else(|| std::io::ErrorKind::Other.into());
         NodeError::for_component("the node again")(error)

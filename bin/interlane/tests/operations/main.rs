@@ -8,6 +8,7 @@ mod freezing;
 mod full_disk;
 mod load;
 mod memory_limits;
+mod monitoring;
 mod program;
 mod replicas;
 mod rules;

@@ -31,8 +31,19 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
         format!("Address,Token,Balance\n{ADDRESS},ETH,1e0\n{ADDRESS},USD,0.2E1\n"),
         format!("address,asset,amount,note\n{ADDRESS},ETH,1,\"two\nlines\"\n{ADDRESS},USD,2,5\" disk\n"),
         format!("address;asset;amount;branch\n{ADDRESS};ETH;1;100\n{ADDRESS};USD;2;200\n"),
+        format!("\"Name, role\";address;asset;amount\nA;{ADDRESS};ETH;1\n\"B, C\";{ADDRESS};USD;2\n"),
+        format!("Name, role;address;asset;amount\nA;{ADDRESS};ETH;1,00\nB, C;{ADDRESS};USD;2,0\n"),
+        format!("{ADDRESS},ETH,1.0\n{ADDRESS},USD,2.00\n"),
     ] {
         assert_eq!(read_rows(text).unwrap(), clean);
+    }
+    let accented = format!("address,asset,amount,Prénom\r\n{ADDRESS},ETH,1,Zoë\r\n{ADDRESS},USD,2,André\r\n");
+    let windows_1252 = Vec::from_iter(accented.chars().map(|character| character as u8));
+    let utf_16 = Vec::from_iter(format!("\u{feff}{accented}").encode_utf16().flat_map(u16::to_le_bytes));
+    for bytes in [windows_1252, utf_16] {
+        let path = directory.path().join("encoded.csv");
+        fs::write(&path, bytes).unwrap();
+        assert_eq!(read_allocation(&path, &read_example().list_assets()).unwrap(), clean);
     }
     assert_eq!(clean.compute_genesis().unwrap().supplies, [1, 2]);
     let numbered = read_rows(format!("address,asset,amount,id\n{ADDRESS},ETH,1000,100\n{ADDRESS},USD,1e6,101"));
@@ -45,6 +56,9 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
         (format!("{ADDRESS};ETH;1.000"), "not a whole number"),
         (format!("{ADDRESS},ETH,1.23457E+18"), "a spreadsheet may have rounded"),
         (format!("{ADDRESS},ETH,1E+18"), "a spreadsheet may have rounded"),
+        (format!("{ADDRESS},ETH,12345678901234568.0"), "a spreadsheet may have rounded"),
+        (format!("{ADDRESS},ETH,1.50"), "not a whole number"),
+        (format!("{ADDRESS};ETH;1,000"), "not a whole number"),
         (format!("{ADDRESS},ETH,1,000"), "expected 3 fields"),
         (format!("address,asset,amount,note\n{ADDRESS},ETH,1,000"), "without thousands separators"),
         (format!("{ADDRESS},BTC,1"), "unknown asset"),

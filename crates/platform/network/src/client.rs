@@ -22,6 +22,7 @@ use tokio::sync::{Notify, mpsc};
 use crate::{
     Direction, Encoded, Network, NetworkError,
     budget::Budget,
+    dial_failures::DialFailures,
     frame::{
         CREDIT_BYTES, Frame, Kind, MAX_REQUEST_BYTES, MAX_RESPONSE_BYTES, SUBSCRIPTION_WINDOW_BYTES,
         create_protocol_error,
@@ -67,6 +68,7 @@ struct Connection {
     streams: Mutex<Streams>,
     has_session: AtomicBool,
     chunk_counts: Arc<ChunkCounts>,
+    dial_failures: Arc<DialFailures>,
     /// Set before `streams` is cleared.
     failure: OnceLock<NetworkError>,
     /// Shared by the successive connections to `peer`.
@@ -78,7 +80,10 @@ impl Connection {
         if self.dial_time > identity.runtime.now() {
             identity.runtime.sleep_until(self.dial_time).await;
         }
-        let session = identity.dial(self.peer, address.ok_or(io::ErrorKind::AddrNotAvailable)?).await?;
+        let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
+        let session = identity.dial(self.peer, address).await;
+        self.dial_failures.record_dial(address, session.as_ref().err(), identity.runtime.now());
+        let session = session?;
         self.has_session.store(true, Relaxed);
         let record_chunk = |method| self.chunk_counts.record_chunk(self.peer, method);
         let handle_frame = |frame| self.handle_frame(frame);
@@ -156,6 +161,7 @@ impl Network {
             streams: Mutex::default(),
             has_session: AtomicBool::new(false),
             chunk_counts: self.0.chunk_counts.clone(),
+            dial_failures: self.0.dial_failures.clone(),
             failure: OnceLock::new(),
             close_signal,
         });

@@ -10,6 +10,7 @@
 
 mod budget;
 mod client;
+mod dial_failures;
 mod frame;
 mod handshake;
 mod hedging;
@@ -89,6 +90,7 @@ struct Inner {
     /// See [`Network::set_upstream`].
     upstream: RwLock<Option<NodeId>>,
     connections: client::Connections,
+    dial_failures: Arc<dial_failures::DialFailures>,
     chunk_counts: Arc<progress::ChunkCounts>,
     latencies: hedging::Latencies,
     handlers: server::Handlers,
@@ -108,6 +110,7 @@ impl Network {
             change_count: Mutex::default(),
             upstream: RwLock::default(),
             connections: client::Connections::default(),
+            dial_failures: Arc::default(),
             chunk_counts: Arc::default(),
             latencies: hedging::Latencies::default(),
             handlers: server::Handlers::default(),

@@ -5,6 +5,7 @@
 
 mod batching;
 mod checksum;
+mod dialing;
 mod directory;
 mod exit;
 mod file_system;

@@ -13,6 +13,7 @@ use tokio::{
     net::{TcpListener, TcpSocket, TcpStream, tcp},
 };
 
+use crate::dialing::connect_to_any;
 #[cfg(feature = "simulation")]
 use crate::simulation::{PipeReader, PipeWriter};
 
@@ -108,7 +109,8 @@ impl Socket {
             link.wait_until_open(TransferDirection::Send).await;
             link.wait_until_open(TransferDirection::Receive).await;
         }
-        Self::from_tcp(TcpStream::connect(address).await?, link)
+        let addresses = tokio::net::lookup_host(address).await?.collect();
+        Self::from_tcp(connect_to_any(addresses).await?, link)
     }
 
     fn from_tcp(stream: TcpStream, link: Option<FilteredLink>) -> io::Result<Self> {

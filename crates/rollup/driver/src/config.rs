@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlane_execution::Allocation;
 use interlane_primitives::{ChainId, ChainSpec, Genesis};
 
-use crate::state_memory::DEFAULT_STATE_MEMORY_BYTES;
+use crate::memory_limit::DEFAULT_STATE_MEMORY_BYTES;
 
 /// Returns the allocation of a chain. It may block on the disk, and its result is checked against the genesis.
 pub type AllocationLoader = Arc<dyn Fn(&ChainSpec) -> io::Result<Allocation> + Send + Sync>;

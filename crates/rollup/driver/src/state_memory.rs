@@ -1,14 +1,13 @@
 //! The memory budget of all chains' states, and the scratch file that holds the rest.
 
 use std::io;
-use std::sync::{Arc, LazyLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_merkle::{MemoryBudget, ScratchFile};
 use interlane_primitives::Bytes;
 use interlane_runtime::{ExitRequest, File, Runtime};
 use metrics::{counter, gauge};
-use sysinfo::{ProcessRefreshKind, ProcessesToUpdate, System};
 use tracing::error;
 
 /// Frequent small syncs keep the operating system from writing the file back in bursts, which would delay other syncs.
@@ -16,24 +15,6 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const FLUSH_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A process that has not restarted this long after a failed read aborts.
 const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
-
-/// A quarter of the memory of the machine, or of the process's control group. A host can then run an operator and a
-/// verifier, and keep half for their buffers and the page cache.
-pub static DEFAULT_STATE_MEMORY_BYTES: LazyLock<usize> = LazyLock::new(|| {
-    let mut system = System::new();
-    system.refresh_memory();
-    let group_limits = sysinfo::get_current_pid().ok().and_then(|pid| {
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, ProcessRefreshKind::nothing());
-        system.process(pid)?.cgroup_limits()
-    });
-    let total_bytes = match system.total_memory() {
-        0 => return usize::MAX,
-        machine_bytes => {
-            group_limits.or_else(|| system.cgroup_limits()).map_or(machine_bytes, |limits| limits.total_memory)
-        }
-    };
-    usize::try_from(total_bytes / 4).unwrap_or(usize::MAX)
-});
 
 struct RuntimeFile(Arc<dyn File>, Runtime);
 
