@@ -1,5 +1,5 @@
 // Compiles the Solidity sources into artifacts/<Contract>.json, which are committed so that users need no compiler.
-import { readdirSync, readFileSync, writeFileSync } from "node:fs";
+import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
 const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient"];
@@ -29,15 +29,20 @@ const output = JSON.parse(solc.compile(JSON.stringify(input), { import: readImpo
 const errors = (output.errors ?? []).filter((error) => error.severity === "error");
 if (errors.length > 0) throw new Error(errors.map((error) => error.formattedMessage).join("\n"));
 
+/** Leaves an unchanged file alone, because a build or a test may be reading it. */
+function writeArtifact(path, text) {
+  if (!existsSync(path) || readFileSync(path, "utf8") !== text) writeFileSync(path, text);
+}
+
 const contracts = Object.assign({}, ...paths.map((path) => output.contracts[path]));
 for (const name of CONTRACT_NAMES) {
   const { abi, evm } = contracts[name];
   const members = abi.map((member) => `    ${JSON.stringify(member)}`).join(",\n");
-  writeFileSync(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
+  writeArtifact(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
 }
 for (const name of EMULATOR_NAMES) {
-  writeFileSync(`artifacts/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
+  writeArtifact(`artifacts/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
 }
 for (const name of BENCHMARK_CONTRACT_NAMES) {
-  writeFileSync(`${BENCHMARK_DIRECTORY}/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
+  writeArtifact(`${BENCHMARK_DIRECTORY}/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
 }

@@ -1,11 +1,12 @@
 #!/usr/bin/env bash
-# Runs the formatters' checks, the linters and the type checker. Run scripts/test.sh first, which installs most of them.
+# Runs the formatters' checks, the linters and the type checker.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-scripts/install-packages.sh 'shellcheck:shellcheck --version'
+scripts/install-tools.sh
 tools=sdk/typescript
-"$tools/.venv/bin/pip" install --quiet ruff==0.17.9
+# Cargo locks its output directory, and the tests may be building.
+export CARGO_TARGET_DIR=target/lint
 
 cargo fmt --all --check
 cargo clippy --release --workspace --all-targets --locked -- --deny warnings

@@ -1,12 +1,10 @@
 //! A released network adopts the newest rules, and closes any old escrow, while payments flow on every channel.
 
-use std::path::Path;
-
 use interlane_client::Client;
 use interlane_primitives::{Registry, RulesVersion};
 use interlane_rpc_types::{Encoded, RegistryProof, Role};
 
-use super::{ARCHIVE_DIRECTORY, RECIPIENT, Release, call_method, check_answers, transfer_from_zero_address};
+use super::{RECIPIENT, Release, call_method, check_answers, transfer_from_zero_address};
 use crate::{load::Load, program::wait_until};
 
 const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-timeout 30 --certificate-lifetime 1500 \
@@ -48,8 +46,13 @@ async fn a_network_of_rules_version_2_activates_the_newest_rules_under_load() {
     activate_under_load("8b6a3d3-rules-2.tar.xz", "").await;
 }
 
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_network_of_rules_version_3_activates_the_newest_rules_under_load() {
+    activate_under_load("639ee01.tar.xz", "").await;
+}
+
 async fn activate_under_load(archive_name: &str, options: &str) {
-    let mut release = Release::unpack(&Path::new(ARCHIVE_DIRECTORY).join(archive_name)).await;
+    let mut release = Release::unpack(archive_name).await;
     let is_version_1 = release.network.genesis.registry.rules.get_current_version() == RulesVersion::V1;
     // A wallet's list of messages grows, but blocks, receipts and logs never change.
     release.recording.history_answers.retain(|answer| answer.method.starts_with("eth_"));

@@ -5,7 +5,8 @@
 mod activation;
 mod recording;
 
-use std::path::{Path, PathBuf};
+use std::collections::BTreeSet;
+use std::path::Path;
 
 use alloy_primitives::{U64, hex, keccak256};
 use interlane_client::{Client, NetworkFile, SendRequest, Status};
@@ -58,12 +59,6 @@ struct Release {
     network: NetworkFile,
     recording: Recording,
     _port_guard: MutexGuard<'static, ()>,
-}
-
-fn list_archives() -> Vec<PathBuf> {
-    let paths = Vec::from_iter(std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap().map(|entry| entry.unwrap().path()));
-    assert!(!paths.is_empty(), "{ARCHIVE_DIRECTORY} has no archive");
-    paths
 }
 
 async fn create_workspace() -> (Workspace, MutexGuard<'static, ()>) {
@@ -181,9 +176,9 @@ async fn transfer_from_zero_address(chain: &ChainEntry) -> bool {
 }
 
 impl Release {
-    async fn unpack(archive_path: &Path) -> Self {
+    async fn unpack(archive_name: &str) -> Self {
         let (workspace, _port_guard) = create_workspace().await;
-        run_tar(&workspace, archive_path, "--extract");
+        run_tar(&workspace, &Path::new(ARCHIVE_DIRECTORY).join(archive_name), "--extract");
         let network = NetworkFile::read(&workspace.get_path("devnet/network.json")).unwrap();
         Self {
             network,
@@ -213,52 +208,80 @@ impl Release {
     }
 }
 
-#[tokio::test]
-async fn nodes_open_the_data_of_every_release() {
-    for archive_path in list_archives() {
-        let release = Release::unpack(&archive_path).await;
-        Topology::read(&release.workspace.get_path("devnet/topology.toml")).unwrap();
-        // Without its fourth validator, the log advances only if the others can read their journals and vote marks.
-        let _nodes = release.start_nodes(|node| node.role != Role::Relayer && node.name != "base-3");
-        call_method(&release.network.base.rpc_urls[0], "eth_blockNumber", &[]).await;
-        let _validator = release.start_nodes(|node| node.name == "base-3");
-        check_answers(&release.recording.state_answers).await;
-        check_answers(&release.recording.history_answers).await;
-        let _relayers = release.start_nodes(|node| node.role == Role::Relayer);
-        let (client, source) = (Client::new(release.network.clone()).unwrap(), release.network.rollups[0].chain_id);
-        for &(id, expected) in &release.recording.unresolved_messages {
-            assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
-        }
-        release.check_progress().await;
+async fn check_opening(archive_name: &str) {
+    let release = Release::unpack(archive_name).await;
+    Topology::read(&release.workspace.get_path("devnet/topology.toml")).unwrap();
+    // Without its fourth validator, the log advances only if the others can read their journals and vote marks.
+    let _nodes = release.start_nodes(|node| node.role != Role::Relayer && node.name != "base-3");
+    call_method(&release.network.base.rpc_urls[0], "eth_blockNumber", &[]).await;
+    let _validator = release.start_nodes(|node| node.name == "base-3");
+    check_answers(&release.recording.state_answers).await;
+    check_answers(&release.recording.history_answers).await;
+    let _relayers = release.start_nodes(|node| node.role == Role::Relayer);
+    let (client, source) = (Client::new(release.network.clone()).unwrap(), release.network.rollups[0].chain_id);
+    for &(id, expected) in &release.recording.unresolved_messages {
+        assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
     }
+    release.check_progress().await;
 }
 
-#[tokio::test]
-async fn rollups_rebuild_from_the_snapshots_of_every_release() {
-    for archive_path in list_archives() {
-        let release = Release::unpack(&archive_path).await;
-        let Release { workspace, network, recording, .. } = &release;
-        for node in network.nodes.iter().filter(|node| matches!(node.role, Role::Operator | Role::Verifier)) {
-            std::fs::remove_dir_all(workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
-        }
-        // The relayers serve only the ledger, so that the rollups keep their recorded state.
-        let settings = "rollup = { max_replay_ms = 0, retention_ms = 3_600_000 }\nrelayer.producers = [42000]";
-        std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
-        let arguments = "devnet --data-dir devnet --settings settings.toml";
-        let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::snapshot=info");
-        check_answers(&recording.state_answers).await;
-        // A node's earliest block does not show a snapshot, because a replay can lower it at any time.
-        let read_log = |node: &NodeEntry| {
-            std::fs::read_to_string(workspace.get_path(&format!("devnet/logs/{}.log", node.name))).unwrap_or_default()
-        };
-        for rollup in &network.rollups {
-            let expected = format!("loaded a snapshot chain={} ", rollup.chain_id);
-            wait_until(async || {
-                let is_logged = network.nodes.iter().any(|node| read_log(node).contains(&expected));
-                is_logged.then_some(()).ok_or_else(|| format!("no node loaded a snapshot of {}", rollup.name))
-            })
-            .await;
-        }
-        release.check_progress().await;
+async fn check_rebuild(archive_name: &str) {
+    let release = Release::unpack(archive_name).await;
+    let Release { workspace, network, recording, .. } = &release;
+    for node in network.nodes.iter().filter(|node| matches!(node.role, Role::Operator | Role::Verifier)) {
+        std::fs::remove_dir_all(workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
     }
+    // The relayers serve only the ledger, so that the rollups keep their recorded state.
+    let settings = "rollup = { max_replay_ms = 0, retention_ms = 3_600_000 }\nrelayer.producers = [42000]";
+    std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
+    let arguments = "devnet --data-dir devnet --settings settings.toml";
+    let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::snapshot=info");
+    check_answers(&recording.state_answers).await;
+    // A node's earliest block does not show a snapshot, because a replay can lower it at any time.
+    let read_log = |node: &NodeEntry| {
+        std::fs::read_to_string(workspace.get_path(&format!("devnet/logs/{}.log", node.name))).unwrap_or_default()
+    };
+    for rollup in &network.rollups {
+        let expected = format!("loaded a snapshot chain={} ", rollup.chain_id);
+        wait_until(async || {
+            let is_logged = network.nodes.iter().any(|node| read_log(node).contains(&expected));
+            is_logged.then_some(()).ok_or_else(|| format!("no node loaded a snapshot of {}", rollup.name))
+        })
+        .await;
+    }
+    release.check_progress().await;
+}
+
+/// Gives each archive tests of its own, which nextest runs concurrently.
+macro_rules! define_release_tests {
+    ($($module:ident: $archive_name:literal,)*) => {
+        $(mod $module {
+            #[tokio::test]
+            async fn nodes_open_the_data() {
+                super::check_opening($archive_name).await;
+            }
+
+            #[tokio::test]
+            async fn rollups_rebuild_from_the_snapshots() {
+                super::check_rebuild($archive_name).await;
+            }
+        })*
+
+        #[test]
+        fn every_archive_has_tests() {
+            let entries = std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap();
+            let actual = BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name()));
+            assert_eq!(actual, [$($archive_name.into()),*].into());
+        }
+    };
+}
+
+define_release_tests! {
+    release_0_1_0: "0.1.0.tar.xz",
+    release_0_2_0: "0.2.0.tar.xz",
+    release_0_3_0: "0.3.0.tar.xz",
+    release_0_4_0: "0.4.0.tar.xz",
+    release_8b6a3d3_rules_1: "8b6a3d3-rules-1.tar.xz",
+    release_8b6a3d3_rules_2: "8b6a3d3-rules-2.tar.xz",
+    release_639ee01: "639ee01.tar.xz",
 }

@@ -1,0 +1,38 @@
+# shellcheck shell=bash
+# Runs the stages of a script concurrently, and prints each one's output and duration when it ends.
+
+core_count=$(nproc)
+stage_pids=()
+failed_stage_count=0
+
+# Usage: run_stage NAME COMMAND...
+run_stage() {
+  local start=$SECONDS result=passed log
+  log=$(mktemp)
+  echo "== $1: started"
+  "${@:2}" >"$log" 2>&1 </dev/null || result=FAILED
+  echo "== $1: $result in $((SECONDS - start)) s" >>"$log"
+  flock "${BASH_SOURCE[0]}" cat "$log"
+  rm "$log"
+  [ $result = passed ]
+}
+
+# Like run_stage, in the background. Stages start networks of processes, so a small machine runs one at a time.
+start_stage() {
+  if ((core_count < 16)); then
+    run_stage "$@" || ((++failed_stage_count))
+  else
+    run_stage "$@" &
+    stage_pids+=($!)
+  fi
+}
+
+# Waits for the started stages, and fails if one of them has failed.
+wait_for_stages() {
+  for pid in "${stage_pids[@]}"; do
+    wait "$pid" || ((++failed_stage_count))
+  done
+  stage_pids=()
+  echo "== $failed_stage_count stages failed, after $SECONDS s"
+  ((failed_stage_count == 0))
+}
