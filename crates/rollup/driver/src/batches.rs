@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_availability::FetchError;
 use interlane_execution::PreparedBatch;
+use interlane_mempool::ChainPool;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_primitives::{Batch, BatchInfo, BlockInput, ChainId, Hash, Hashable, InputContent, NodeId, get_quorum};
 use interlane_runtime::Instant;
@@ -21,7 +22,6 @@ use tracing::debug;
 use crate::chain::{ChainTracker, RETRY_DELAY};
 use crate::context::NodeContext;
 use crate::inputs::ChainInput;
-use crate::pool::ChainPool;
 use crate::preparation::{Preparation, Preparer, start_preparations};
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.

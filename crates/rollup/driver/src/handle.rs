@@ -1,12 +1,12 @@
 //! The interface of a running node, for RPC servers and monitoring.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_execution::{ChainBlock, ChainState, Transaction};
 use interlane_follower::{BaseBlock, BaseClient};
 use interlane_history::ChainHistory;
+use interlane_mempool::{ChainPool, Mempool};
 use interlane_network::Network;
 use interlane_primitives::{
     Address, BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChainSpec, Delivery, FinalityProof, Genesis, Hash,
@@ -18,7 +18,6 @@ use tokio::sync::{broadcast, watch};
 
 use crate::chain::ChainTracker;
 use crate::node::{ChainServices, Node};
-use crate::pool::ChainPool;
 use crate::{AdmissionError, DroppedTransaction, FeeQuote, HeaderAge, NotReady, ProvedState, deliveries};
 
 /// A running rollup node. Clones are cheap.
@@ -85,7 +84,12 @@ impl RollupHandle {
 
     /// Returns how often submitted transactions have not been ordered in time.
     pub fn count_submission_timeouts(&self) -> u64 {
-        self.0.submissions.timeout_count.load(Ordering::Relaxed)
+        self.0.mempool.count_submission_timeouts()
+    }
+
+    /// Returns the pending transactions of all hosted chains.
+    pub fn mempool(&self) -> &Arc<Mempool> {
+        &self.0.mempool
     }
 
     /// Like [`ChainHandle::force_delivery`]. The node need not host the delivery's consumer.
@@ -119,7 +123,8 @@ impl ChainHandle {
         &self.services.tracker
     }
 
-    pub(crate) fn pool(&self) -> &ChainPool {
+    /// Returns the chain's pending transactions.
+    pub fn pool(&self) -> &Arc<ChainPool> {
         &self.services.pool
     }
 
@@ -178,7 +183,7 @@ impl ChainHandle {
 
     /// Returns whether the pool has unfinalized transactions, apart from those behind a nonce gap.
     pub fn has_pooled_transactions(&self) -> bool {
-        self.pool().lock().has_ungapped_transactions()
+        self.pool().has_released()
     }
 
     /// Watches the number of the finalized block.
@@ -188,15 +193,7 @@ impl ChainHandle {
 
     /// Returns the nonce that follows the pending state and the admitted transactions of `sender`.
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        let read_state_nonce = || self.get_pending_state().map(|state| state.get_account(sender).nonce);
-        let mut state_nonce = read_state_nonce()?;
-        loop {
-            let nonce = self.pool().lock().get_pending_nonce(&sender, state_nonce);
-            // A transaction that was finalized between the two reads is in neither result.
-            if std::mem::replace(&mut state_nonce, read_state_nonce()?) >= state_nonce {
-                return Ok(nonce);
-            }
-        }
+        self.pool().get_pending_nonce(sender)
     }
 
     /// Like [`Self::get_pending_nonce`], once the node has executed every ordered transaction. A wallet signs with it.
@@ -212,77 +209,35 @@ impl ChainHandle {
 
     /// Returns the gas prices for a transaction that is sent now.
     pub fn quote_fees(&self) -> Result<FeeQuote, NotReady> {
-        self.check_ready()?;
-        let queued_gas = self.pool().lock().get_queued_gas();
-        Ok(self.tracker().get_price().compute_quote(queued_gas))
+        self.pool().quote_fees()
     }
 
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.
     pub fn get_pool_transaction(&self, hash: &Hash) -> Option<Arc<Transaction>> {
-        self.pool().lock().get_transaction(hash).cloned()
-    }
-
-    /// Returns whether the pool holds the transaction with `hash`. If so, no call that is still admitting it withdraws it.
-    pub fn acknowledge_transaction(&self, hash: &Hash) -> bool {
-        self.pool().lock().acknowledge_transaction(hash)
+        self.pool().get_transaction(hash)
     }
 
     /// Returns a transaction that this node will not submit again. It may still have executed through another node.
     pub fn find_dropped_transaction(&self, hash: &Hash) -> Option<DroppedTransaction> {
-        self.pool().lock().find_dropped(self.id(), hash)
+        self.pool().find_dropped(hash)
     }
 
     /// Like [`Self::find_dropped_transaction`], for a transaction whose nonce a finalized block has used. The pool
     /// can still hold that, because it is pruned after finality is published.
     pub fn find_superseded_transaction(&self, hash: &Hash) -> Option<DroppedTransaction> {
-        self.pool().lock().find_superseded(self.id(), hash)
+        self.pool().find_superseded(hash)
     }
 
     /// Admits signed transactions, and returns the hash or the refusal of each.
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized, but does not store it on disk.
     pub async fn submit_transactions(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash, AdmissionError>> {
-        self.services.admission.submit_transactions(transactions, true).await
-    }
-
-    /// Like [`Self::submit_transactions`], but refuses a transaction that would have to wait for a lower nonce.
-    pub async fn submit_next_transaction(&self, transaction: Bytes) -> Result<Hash, AdmissionError> {
-        self.services.admission.submit_transactions(vec![transaction], false).await.remove(0)
-    }
-
-    /// Pools `transaction`, which a block after the finalized block `finalized_number` has executed, so that the node
-    /// submits it again after a rollback. Another transaction with its nonce stays in its place.
-    pub fn pool_executed_transaction(&self, transaction: Arc<Transaction>, finalized_number: u64) {
-        self.services.admission.pool_executed(transaction, finalized_number);
-    }
-
-    /// Records a drop of the transaction with `hash`, which an earlier process had admitted.
-    pub fn record_dropped_transaction(&self, hash: &Hash, record: DroppedTransaction) {
-        self.pool().lock().record_drop(self.id(), hash, record);
-    }
-
-    /// Waits briefly for [`Self::wait_for_ordering`] of the admitted transactions among `results`, and returns whether
-    /// it has completed. An overloaded chain does not wait, nor do refusals that open a nonce gap.
-    ///
-    /// If the chain stops meanwhile, its pool is lost, and each hash becomes [`AdmissionError::Interrupted`].
-    pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) -> bool {
-        self.services.admission.wait_for_execution(results).await
-    }
-
-    /// Waits until inputs on the base layer have used the nonces of the pooled transactions among `hashes`. They are then
-    /// on the storage group, and outlive this node and its batcher. A preview does not count.
-    pub async fn wait_for_ordering(&self, hashes: &[Hash]) {
-        self.services.admission.wait_for_ordering(hashes).await;
-    }
-
-    /// Waits briefly for [`Self::wait_for_ordering`] of the transaction with `hash`, unless the chain is overloaded.
-    pub async fn wait_for_prompt_ordering(&self, hash: Hash) {
-        self.services.admission.wait_for_prompt_ordering(hash).await;
+        self.pool().submit_transactions(transactions).await
     }
 
     /// Asks for a block without transactions, unless the chain has one on its way or has just been asked.
     pub fn request_empty_block(&self) {
-        crate::empty_blocks::submit_filler(&self.node, self);
+        self.pool().request_empty_block();
     }
 
     /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.

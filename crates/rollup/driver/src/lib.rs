@@ -3,7 +3,7 @@
 //!
 //! A transaction takes this path:
 //!
-//! 1. `admission` checks it and adds it to the chain's `mempool`; `submission` sends it to the chain's batcher.
+//! 1. `interlane-mempool` checks it, pools it and sends it to the chain's batcher.
 //! 2. `previews` receives its batch and slot from the sequencers, and `base` later receives the same slot from the
 //!    base layer. Both feed the chain's `inputs`, in which the base layer wins.
 //! 3. The `chain` tasks execute the inputs, roll back the blocks whose input was replaced, and hand a verifier's
@@ -12,35 +12,29 @@
 //! 5. `persistence` writes finalized blocks in the background. What a crash loses is replayed from the base layer.
 //!
 //! `node` assembles each chain's services, which own their state and hold only the services that they call:
-//! `ChainTracker`, `ChainPool`, `Admission`, `BatchService`, `ProofService`, `SnapshotService` and `ChainDriver`.
+//! `ChainTracker`, `ChainPool`, `BatchService`, `ProofService`, `SnapshotService` and `ChainDriver`.
 //! [`ChainHandle`] is their facade.
 
-mod admission;
 mod attestation;
 mod base;
 mod base_monitor;
-mod batcher_latency;
 mod batches;
 mod chain;
 mod config;
 mod consumption;
 mod context;
 mod deliveries;
-mod empty_blocks;
 mod error;
-mod forwarding;
 mod handle;
 mod headers;
 mod inputs;
 mod maintenance;
 mod memory_limit;
-mod mempool;
+mod mempool_source;
 mod node;
 mod persistence;
-mod pool;
 mod preparation;
 mod previews;
-mod price;
 mod proofs;
 mod recent_states;
 mod remote_outcomes;
@@ -48,15 +42,12 @@ mod retention;
 mod server;
 mod snapshot;
 mod state_memory;
-mod submission;
-mod window;
 
 pub use config::{AllocationLoader, Config};
-pub use error::{AdmissionError, NotReady, Overload, StorageError};
+pub use error::StorageError;
 pub use handle::{ChainHandle, RollupHandle};
+pub use interlane_mempool::{AdmissionError, DropCause, DroppedTransaction, FeeQuote, NotReady, Overload};
 pub use memory_limit::DEFAULT_STATE_MEMORY_BYTES;
-pub use mempool::{DropCause, DroppedTransaction};
 pub use node::start;
-pub use price::FeeQuote;
 pub use proofs::{HeaderAge, ProvedState};
 pub use remote_outcomes::RemoteOutcomes;

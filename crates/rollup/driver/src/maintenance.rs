@@ -61,10 +61,7 @@ fn clear_gauges(id: ChainId) {
 fn record_gauges(handle: &ChainHandle) {
     let labels = [("chain", handle.id().to_string())];
     gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.tracker().check_operational().is_ok()));
-    gauge!("interlane_rollup_pool_transactions", &labels).set(handle.pool().lock().get_transaction_count() as f64);
-    let price = handle.tracker().get_price();
-    gauge!("interlane_rollup_base_fee", &labels).set(price.compute_base_fee() as f64);
-    gauge!("interlane_rollup_gas_backlog_seconds", &labels).set(price.backlog_ms as f64 / 1000.0);
+    handle.pool().record_gauges();
     let progress = handle.tracker().read_progress();
     let input_number = progress.inputs().get_confirmed_tip().number;
     gauge!("interlane_rollup_finalized_block_number", &labels).set(progress.get_finalized_number() as f64);

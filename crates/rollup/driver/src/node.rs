@@ -5,25 +5,21 @@ use std::sync::Arc;
 
 use interlane_follower::BaseClient;
 use interlane_history::History;
+use interlane_mempool::{ChainPool, Mempool};
 use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainIndex, Registry};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore};
 use tracing::info;
 
-use crate::admission::{Admission, SmallQueues};
 use crate::attestation::ReportQueue;
 use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
-use crate::empty_blocks::Fillers;
-use crate::mempool::SharedPoolState;
 use crate::persistence::StateStore;
-use crate::pool::ChainPool;
 use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
-use crate::submission::SubmissionQueue;
 use crate::{ChainHandle, Config, RollupHandle, StorageError};
 
 /// Snapshots that are made at one time.
@@ -34,13 +30,10 @@ const MAX_CONCURRENT_EXPORTS: usize = 1;
 pub(crate) struct Node {
     pub context: Arc<NodeContext>,
     pub batches: Arc<BatchCache>,
-    pub submissions: Arc<SubmissionQueue>,
+    pub mempool: Arc<Mempool>,
     pub history: Arc<History>,
     pub store: Arc<StateStore>,
     pub consumed: Arc<ConsumedCounts>,
-    /// The size of the transactions of all chains that wait for a lower nonce.
-    shared_pool_state: Arc<SharedPoolState>,
-    small_queues: Arc<SmallQueues>,
     reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
     export_permits: Arc<Semaphore>,
@@ -53,11 +46,9 @@ pub(crate) struct Node {
 pub(crate) struct ChainServices {
     pub tracker: Arc<ChainTracker>,
     pub pool: Arc<ChainPool>,
-    pub admission: Arc<Admission>,
     pub batches: Arc<BatchService>,
     pub proofs: Arc<ProofService>,
     pub snapshots: Arc<SnapshotService>,
-    pub fillers: Fillers,
     driver: Arc<ChainDriver>,
 }
 
@@ -67,15 +58,19 @@ pub(crate) struct ChainServices {
 pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Result<RollupHandle, StorageError> {
     let runtime = network.runtime();
     let (history, store) = (History::open(runtime, network.network_id())?, StateStore::open(runtime)?);
+    let mempool_config = interlane_mempool::Config {
+        genesis: config.genesis.clone(),
+        is_replica: config.replicated_chains.is_some(),
+        pool_capacity_bytes: config.pool_capacity_bytes,
+        gap_timeout: config.gap_timeout,
+    };
     let context = Arc::new(NodeContext::new(network, base_client, config)?);
     let node = Arc::new(Node {
         batches: Arc::default(),
-        submissions: Arc::default(),
+        mempool: Mempool::start(network, context.clone(), mempool_config),
         history: Arc::new(history),
         store: Arc::new(store),
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
-        shared_pool_state: Arc::default(),
-        small_queues: Arc::default(),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
         export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
@@ -89,8 +84,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     let context = node.context.clone();
     runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
-    runtime.spawn(node.small_queues.clone().run_jobs(runtime.clone()));
-    runtime.spawn(crate::submission::run_submission(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
     runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
     runtime.spawn(crate::maintenance::update_gauges(node.clone()));
@@ -115,9 +108,7 @@ impl Node {
     fn create_services(&self, id: ChainId, index: ChainIndex) -> ChainServices {
         let node = &self.context;
         let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
-        let pool = Arc::new(ChainPool::new(node, id, self.submissions.clone(), self.shared_pool_state.clone()));
-        let admission =
-            Arc::new(Admission::new(node.clone(), tracker.clone(), pool.clone(), self.small_queues.clone()));
+        let pool = self.mempool.add_chain(id, index, tracker.clone());
         let batches = Arc::new(BatchService::new(node.clone(), tracker.clone(), pool.clone(), self.batches.clone()));
         let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
         let snapshots = Arc::new(SnapshotService::new(
@@ -132,7 +123,6 @@ impl Node {
             node: node.clone(),
             chain: tracker.clone(),
             pool: pool.clone(),
-            admission: admission.clone(),
             batches: batches.clone(),
             snapshots: snapshots.clone(),
             reports: self.reports.clone(),
@@ -140,7 +130,7 @@ impl Node {
             store: self.store.clone(),
             limits: self.recovery_limits.clone(),
         }));
-        ChainServices { tracker, pool, admission, batches, proofs, snapshots, fillers: Fillers::default(), driver }
+        ChainServices { tracker, pool, batches, proofs, snapshots, driver }
     }
 
     /// Starts and stops chains, so that the node hosts those that are assigned to it under `registry`.
@@ -155,6 +145,7 @@ impl Node {
                 self.chains_changed.notify_waiters();
             } else if !is_assigned && let Some(services) = chains.remove(&spec.id) {
                 info!(chain = %spec.id, "the registry no longer assigns the chain to this node");
+                self.mempool.remove_chain(spec.id);
                 services.driver.stop_chain();
                 self.chains_changed.notify_waiters();
             }

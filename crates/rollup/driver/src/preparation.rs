@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::future::join_all;
 use interlane_execution::{HINTED_ITEMS_PER_TASK, PreparedBatch, Transaction, UnpreparedBatch, prepare_batches};
+use interlane_mempool::ChainPool;
 use interlane_primitives::{Item, NetworkId};
 use interlane_runtime::{JobClass, Runtime};
 use interlane_signatures::compute_keccak_hashes;
@@ -16,7 +17,6 @@ use tokio::sync::{Semaphore, oneshot};
 
 use crate::chain::ChainTracker;
 use crate::context::NodeContext;
-use crate::pool::ChainPool;
 
 /// One chain's jobs that are running or in the process's queue.
 const MAX_JOBS_PER_CHAIN: usize = 8;
@@ -56,7 +56,7 @@ impl Preparation {
     }
 
     fn may_have_admitted(&self) -> bool {
-        self.preparer.pool.lock().get_transaction_count() > 0
+        self.preparer.pool.get_transaction_count() > 0
     }
 
     /// Fills `admitted`. It takes the pool's lock, so it must not run on a low-priority thread.
@@ -67,8 +67,7 @@ impl Preparation {
                 Item::Transaction(raw) => &raw[..],
                 Item::Delivery(_) => &[],
             })));
-            let mempool = self.preparer.pool.lock();
-            self.admitted = hashes.iter().map(|hash| mempool.get_transaction(hash).cloned()).collect();
+            self.admitted = self.preparer.pool.list_transactions(&hashes);
         }
         self
     }

@@ -59,7 +59,7 @@ async fn follow_sequencer(node: Arc<Node>, sequencer: NodeId, chains: Vec<ChainI
         };
         debug!(%sequencer, %error, "sequencer subscription ended");
         if matches!(error, NetworkError::Disconnected { .. }) {
-            node.submissions.record_disconnection(sequencer);
+            node.mempool.record_disconnection(sequencer);
         }
         node.context.runtime.sleep(2 * RETRY_DELAY).await;
     }

@@ -28,7 +28,6 @@ const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
 const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
-    crate::forwarding::register_handler(node);
     crate::remote_outcomes::register_handler(node);
     crate::snapshot::serve_older_history(node);
     let server = node.clone();

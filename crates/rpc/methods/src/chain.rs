@@ -6,6 +6,7 @@ use std::time::Instant;
 
 use alloy_rpc_types_eth::Header;
 use interlane_client::Verifier;
+use interlane_mempool::TransactionLog;
 use interlane_primitives::{Address, ChainId, Hash, MessageId, Registry};
 use interlane_rollup::{ChainHandle, RollupHandle};
 use interlane_rpc_types::{BaseProgress, ErrorCode};
@@ -22,7 +23,6 @@ use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
 use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads};
 use crate::quota::{Permit, Quota, Resource, Usage};
-use crate::transaction_log::TransactionLog;
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
 
@@ -38,7 +38,7 @@ pub struct Node {
     pub verifier: Verifier,
     pub searches: SearchCache,
     pub nonce_reads: NonceReads,
-    pub transaction_log: TransactionLog,
+    pub transaction_log: Arc<TransactionLog>,
     pub filter_files: FilterFiles,
     /// Each poll of a filter reads it until its answer is written and its cursor is stored.
     pub exit_lock: Arc<tokio::sync::RwLock<()>>,
@@ -57,7 +57,7 @@ impl Node {
     pub fn new(
         runtime: Runtime,
         rollup: RollupHandle,
-        transaction_log: TransactionLog,
+        transaction_log: Arc<TransactionLog>,
         filter_files: FilterFiles,
         config: Config,
     ) -> std::io::Result<Self> {

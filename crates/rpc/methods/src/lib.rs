@@ -26,7 +26,6 @@ mod size;
 mod subscription;
 #[cfg(test)]
 mod test_node;
-pub mod transaction_log;
 pub mod view;
 mod waiters;
 

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_mempool::TransactionLog;
 use interlane_network::Direction;
 use interlane_runtime::{Directory, Runtime};
 use interlane_wire::rollup::GetOlderBlocks;
@@ -11,7 +12,6 @@ use tempfile::TempDir;
 use crate::chain::Node;
 use crate::eth::FilterFiles;
 use crate::harness::{Cluster, OPERATOR, TIMEOUT, VERIFIERS};
-use crate::transaction_log::open_log;
 
 pub(crate) struct TestNode {
     pub node: Arc<Node>,
@@ -25,9 +25,10 @@ impl TestNode {
         let executor = tokio::runtime::Builder::new_current_thread().build().unwrap();
         let directory = tempfile::tempdir().unwrap();
         let files = Directory::open(directory.path()).unwrap();
-        let ((log, _writer), filters) = (open_log(files.clone()).unwrap(), FilterFiles::new(files));
         let runtime = executor.block_on(async { Runtime::without_storage() });
-        let node = Node::new(runtime, cluster.nodes[OPERATOR].clone(), log, filters, Default::default()).unwrap();
+        let rollup = cluster.nodes[OPERATOR].clone();
+        let log = TransactionLog::open(runtime.clone(), files.clone(), rollup.mempool().clone()).unwrap();
+        let node = Node::new(runtime, rollup, log, FilterFiles::new(files), Default::default()).unwrap();
         Self { node: Arc::new(node), _executor: executor, _directory: directory }
     }
 

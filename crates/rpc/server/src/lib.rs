@@ -31,6 +31,7 @@ use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
+use interlane_mempool::TransactionLog;
 use interlane_rollup::RollupHandle;
 pub use interlane_rpc_methods::Config;
 use interlane_rpc_methods::chain::{Chain, Node};
@@ -39,7 +40,6 @@ use interlane_rpc_methods::error::RpcError;
 use interlane_rpc_methods::eth::FilterFiles;
 use interlane_rpc_methods::memory::ConnectionMemory;
 use interlane_rpc_methods::quota::{Quota, RESERVE_DIVISOR, Resource};
-use interlane_rpc_methods::transaction_log::open_log;
 use interlane_runtime::{Directory, Listener, Runtime, record_batched_event};
 use jsonrpsee::core::server::ConnectionId;
 use parking_lot::Mutex;
@@ -105,8 +105,9 @@ pub async fn start(
     let local_address = listener.local_addr()?;
     rollup.set_state_retention(Duration::from_millis(config.state_retention_ms));
     let filter_files = FilterFiles::new(directory.open_subdirectory("filters")?);
-    let (transaction_log, log_writer) =
-        runtime.run_blocking(move || open_log(directory.open_subdirectory("transactions")?)).await?;
+    let (log_runtime, mempool) = (runtime.clone(), rollup.mempool().clone());
+    let open_log = move || TransactionLog::open(log_runtime, directory.open_subdirectory("transactions")?, mempool);
+    let transaction_log = runtime.run_blocking(open_log).await?;
     let server = Arc::new(Server {
         cors: build_cors_layer(&config.cors_origins)?,
         proxies: TrustedProxies::parse(&config.trusted_proxies)
@@ -118,7 +119,6 @@ pub async fn start(
         router: Router::new(Node::new(runtime.clone(), rollup, transaction_log, filter_files, config)?),
     });
     let handle = RpcHandle { local_address, exit_lock: server.router.node.exit_lock.clone() };
-    runtime.spawn(log_writer.run_writes(server.router.node.clone()));
     interlane_rpc_methods::interlane::serve_outcome_proofs(&server.router.node);
     let executors = threads::start_connection_threads(&server.router.node.config)?;
     // On a shared thread it would wait behind every request, and the backlog would overflow.

@@ -94,7 +94,7 @@ impl Session {
         let caller =
             Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
         let answer = caller.clone().run_call(async {
-            self.chain.wait_for_restored_pool().await;
+            self.chain.node().transaction_log.wait_for_restored_pool(self.chain.id()).await;
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
                 Message::Single(request) => Some(self.answer_request(request?).await),
                 Message::Batch(requests) if requests.is_empty() => None,

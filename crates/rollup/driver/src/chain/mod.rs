@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use interlane_execution::{ExecutionError, GenesisError};
 use interlane_history::{History, HistoryError};
+use interlane_mempool::ChainPool;
 use interlane_primitives::{ChainIndex, Commitment};
 use tokio::sync::Notify;
 use tracing::error;
@@ -29,12 +30,10 @@ use tracing::error;
 pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
 pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
-use crate::admission::Admission;
 use crate::attestation::ReportQueue;
 use crate::batches::BatchService;
 use crate::context::NodeContext;
 use crate::persistence::StateStore;
-use crate::pool::ChainPool;
 use crate::snapshot::SnapshotService;
 
 /// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
@@ -62,7 +61,6 @@ pub(crate) struct DriverDependencies {
     pub node: Arc<NodeContext>,
     pub chain: Arc<ChainTracker>,
     pub pool: Arc<ChainPool>,
-    pub admission: Arc<Admission>,
     pub batches: Arc<BatchService>,
     pub snapshots: Arc<SnapshotService>,
     pub reports: Arc<ReportQueue>,
@@ -76,7 +74,6 @@ pub(crate) struct ChainDriver {
     node: Arc<NodeContext>,
     chain: Arc<ChainTracker>,
     pool: Arc<ChainPool>,
-    admission: Arc<Admission>,
     batches: Arc<BatchService>,
     snapshots: Arc<SnapshotService>,
     reports: Arc<ReportQueue>,
@@ -88,21 +85,9 @@ pub(crate) struct ChainDriver {
 
 impl ChainDriver {
     pub fn new(dependencies: DriverDependencies) -> Self {
-        let DriverDependencies { node, chain, pool, admission, batches, snapshots, reports, history, store, limits } =
+        let DriverDependencies { node, chain, pool, batches, snapshots, reports, history, store, limits } =
             dependencies;
-        Self {
-            node,
-            chain,
-            pool,
-            admission,
-            batches,
-            snapshots,
-            reports,
-            history,
-            store,
-            limits,
-            removal: Notify::new(),
-        }
+        Self { node, chain, pool, batches, snapshots, reports, history, store, limits, removal: Notify::new() }
     }
 
     /// Ends [`Self::run_chain`].
@@ -112,7 +97,7 @@ impl ChainDriver {
     }
 
     pub async fn run_chain(self: Arc<Self>) {
-        let _admission = self.node.runtime.spawn(self.admission.clone().run_jobs()).abort_on_drop();
+        let _admission = self.node.runtime.spawn(self.pool.clone().run_admission()).abort_on_drop();
         let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_missing_history());
         let _copy = copy.map(|copy| self.node.runtime.spawn(copy).abort_on_drop());
         // With retention the first batches are pruned.
@@ -133,7 +118,6 @@ impl ChainDriver {
         };
         self.chain.update_progress(|progress| progress.halt(reason));
         self.pool.clear();
-        self.admission.clear_requests();
     }
 
     async fn drive_chain(self: &Arc<Self>) -> Result<std::convert::Infallible, Halt> {

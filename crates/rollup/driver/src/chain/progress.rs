@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateChanges};
 use interlane_follower::BaseEvent;
+use interlane_mempool::{CapacityEstimator, ChainLoad};
 use interlane_primitives::{
     BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor, NodeId,
     Parameters, SlotInput,
@@ -17,7 +18,6 @@ use super::MAX_CHAIN_LAG;
 use crate::NotReady;
 use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
-use crate::window::{CapacityEstimator, ChainLoad};
 
 /// A node is unready once an ordered input has waited this long, and one block time, for its execution.
 pub(super) const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);

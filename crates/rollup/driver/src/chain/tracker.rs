@@ -14,7 +14,6 @@ use tokio::sync::{Notify, watch};
 use super::{BaseRecord, FinalizedBlock, Halt, Progress};
 use crate::NotReady;
 use crate::context::{NodeContext, wait_until};
-use crate::price::Price;
 use crate::recent_states::RecentStates;
 
 /// The lock of `progress` and that of the chain's pool are never held together.
@@ -231,11 +230,6 @@ impl ChainTracker {
     /// Returns the state after the newest executed block, whether or not the chain is ready.
     pub fn get_tip_state(&self) -> Option<ChainState> {
         self.progress.read().get_tip_state().cloned()
-    }
-
-    /// Returns the price after the newest executed block, or the lowest one while the chain has no state.
-    pub fn get_price(&self) -> Price {
-        self.get_tip_state().map(|state| Price::new(&self.node, state.header())).unwrap_or_default()
     }
 
     /// Returns whether the registry at the base head counts this node's attestations.

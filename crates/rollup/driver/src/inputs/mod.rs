@@ -8,12 +8,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_mempool::compute_work;
 use interlane_primitives::{
     BlockInput, Hash, Header, Height, InputContent, InputCursor, NodeId, Parameters, SlotInput, Usage,
 };
 use interlane_runtime::Instant;
-
-use crate::window::compute_work;
 
 /// Batches in one chain's previews. About 100 arrive per second, and each is kept while its anchor is valid.
 const MAX_PREVIEWED_BATCHES: usize = 65_536;

@@ -170,16 +170,20 @@ fn an_executed_transaction_that_is_forced_again_below_the_base_fee_is_not_droppe
         };
         let (handle, executed) =
             (cluster.get_chain(OPERATOR, SOURCE), sign_call(SOURCE, 0, RECIPIENT, 1_000, Vec::new()));
-        let hash = handle.submit_next_transaction(executed.clone()).await.unwrap();
+        let hash = handle.pool().submit_next_transaction(executed.clone()).await.unwrap();
         for nonce in 1..4 {
             cluster.sleep_ms(300).await;
-            handle.submit_next_transaction(sign_call(SOURCE, nonce, RECIPIENT, 9_000, vec![1; 100_000])).await.unwrap();
+            handle
+                .pool()
+                .submit_next_transaction(sign_call(SOURCE, nonce, RECIPIENT, 9_000, vec![1; 100_000]))
+                .await
+                .unwrap();
         }
         cluster.sleep_ms(1_000).await;
         let number = handle.get_history().unwrap().get_latest_number();
         let input = IGateway::forceTransactionCall { chainId: SOURCE.0, transaction: executed.into() }.abi_encode();
         let forcing = sign_call(LEDGER, 0, GATEWAY_ADDRESS, 9_000, input);
-        cluster.get_chain(VALIDATORS[0], LEDGER).submit_next_transaction(forcing).await.unwrap();
+        cluster.get_chain(VALIDATORS[0], LEDGER).pool().submit_next_transaction(forcing).await.unwrap();
         cluster.simulation.wait_until(TIMEOUT, || handle.get_history().unwrap().get_latest_number() > number).await;
         cluster.sleep_ms(100).await;
         assert!(handle.quote_fees().unwrap().base_fee > 1_000);
@@ -283,7 +287,7 @@ fn a_transaction_behind_a_nonce_that_its_node_never_sees_executes_once_another_n
         cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![second]).await.remove(0).unwrap();
         cluster.sleep_ms(10_000).await;
         assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_pending_nonce(cluster.wallet.address()), Ok(0));
-        cluster.get_chain(VERIFIERS[0], SOURCE).submit_next_transaction(first).await.unwrap();
+        cluster.get_chain(VERIFIERS[0], SOURCE).pool().submit_next_transaction(first).await.unwrap();
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
     });
 }

@@ -234,9 +234,9 @@ fn a_false_preview_does_not_count_as_the_ordering_of_a_batch() {
         let mut results = handle.submit_transactions(vec![cluster.sign_payment(SOURCE, SOURCE)]).await;
         cluster.send_payments(OPERATOR, DESTINATION, DESTINATION, 10).await;
         assert_eq!(cluster.get_pending_balance(OPERATOR), 1, "expected an executed preview");
-        assert!(!handle.wait_for_execution(&mut results).await);
+        assert!(!handle.pool().wait_for_execution(&mut results).await);
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
-        assert!(handle.wait_for_execution(&mut results).await);
+        assert!(handle.pool().wait_for_execution(&mut results).await);
     });
 }
 

@@ -256,7 +256,7 @@ fn awaited_transactions_outlive_their_node_and_its_batcher() {
             let mut results =
                 handle.submit_transactions([(); 3].map(|()| cluster.sign_payment(SOURCE, SOURCE)).into()).await;
             if is_awaited {
-                handle.wait_for_execution(&mut results).await;
+                handle.pool().wait_for_execution(&mut results).await;
             }
             [OPERATOR, SEQUENCERS[0]].iter().for_each(|host| cluster.simulation.kill_process(host));
             cluster.sleep_ms(3_000).await;

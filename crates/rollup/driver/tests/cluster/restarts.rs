@@ -157,10 +157,10 @@ fn a_replaced_operator_reports_the_transactions_that_it_still_awaits_as_interrup
         let [_, gapped] = [(); 2].map(|()| cluster.sign_payment(SOURCE, SOURCE));
         let handle = cluster.get_chain(OPERATOR, SOURCE);
         let mut results = handle.submit_transactions(vec![gapped]).await;
-        handle.wait_for_execution(&mut results).await;
+        handle.pool().wait_for_execution(&mut results).await;
         assert!(results[0].is_ok());
         cluster.sleep_ms(2_000).await;
-        handle.wait_for_execution(&mut results).await;
+        handle.pool().wait_for_execution(&mut results).await;
         assert_eq!(results, [Err(AdmissionError::Interrupted)]);
         assert!(matches!(handle.check_ready(), Err(NotReady::Halted { .. })));
     });

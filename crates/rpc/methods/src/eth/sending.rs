@@ -77,7 +77,7 @@ fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Opti
     if let Some(transaction) = view.find_pending_transaction(hash) {
         let sender_and_nonce = Some((transaction.sender, transaction.nonce));
         // Its block can be rolled back, and the node that it came through can have failed.
-        view.handle.pool_executed_transaction(transaction, view.number());
+        view.handle.pool().insert_executed(transaction, view.number());
         return Ok(Acceptance { hash, sender_and_nonce });
     }
     if let Some(summary) = view.find_summary(hash).map_err(|error| describe_unchecked_nonce(hash, &error))? {
@@ -150,12 +150,12 @@ impl Chain {
         };
         let mut results = handle.submit_transactions(transactions.clone()).await;
         if waits_for_ordering {
-            handle.wait_for_execution(&mut results).await;
+            handle.pool().wait_for_execution(&mut results).await;
         }
         let results = self.review_results(&handle, &transactions, results).await;
         // Also the ordered ones, because a reorg can drop their batch.
         let hashes = Vec::from_iter(results.iter().flatten().map(|acceptance| acceptance.hash));
-        let is_stored = self.store_transactions(&handle, &hashes).await;
+        let is_stored = self.node().transaction_log.store_transactions(handle.pool(), &hashes).await;
         if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
             self.wait_for_nonce_update(&handle, hash).await;
         }
@@ -180,7 +180,7 @@ impl Chain {
             && let Ok(_permit) = self.reserve_waiting_call()
         {
             caller.release_call_permit();
-            handle.wait_for_prompt_ordering(hash).await;
+            handle.pool().wait_for_prompt_ordering(hash).await;
         }
     }
 
@@ -232,7 +232,7 @@ impl Chain {
             let hash = keccak256(transaction);
             match error {
                 AdmissionError::Interrupted => return Err(describe_interruption(hash)),
-                _ if handle.acknowledge_transaction(&hash) => return Ok(hash.into()),
+                _ if handle.pool().acknowledge_transaction(&hash) => return Ok(hash.into()),
                 AdmissionError::NonceTooLow { .. } | AdmissionError::NonceUsedSpeculatively(_) => {
                     used_nonces.push(UsedNonce { index, hash, raw: transaction.clone(), refusal: error.clone() });
                 }
@@ -269,10 +269,11 @@ impl Chain {
             _ => error,
         };
         let handle = self.get_handle().map_err(describe_refusal)?;
-        let _permit = self.reserve_waiting_call().map_err(|error| match handle.acknowledge_transaction(&hash) {
-            true => RpcError::describe_unconfirmed(hash, format_args!("is in the pool ({error})")),
-            false => describe_refusal(error),
-        })?;
+        let _permit =
+            self.reserve_waiting_call().map_err(|error| match handle.pool().acknowledge_transaction(&hash) {
+                true => RpcError::describe_unconfirmed(hash, format_args!("is in the pool ({error})")),
+                false => describe_refusal(error),
+            })?;
         caller.release_call_permit();
         let deadline = caller.received_at + timeout;
         let admitted = self.admit_without_gap(&handle, transaction, deadline).await.map_err(describe_refusal)?;
@@ -293,7 +294,7 @@ impl Chain {
         transaction: Bytes,
         deadline: Instant,
     ) -> Result<Acceptance> {
-        let mut result = handle.submit_next_transaction(transaction.clone()).await;
+        let mut result = handle.pool().submit_next_transaction(transaction.clone()).await;
         let mut known_nonce = None;
         // A lower nonce may have been waiting for admission all along. The repeated submission queues behind it.
         while let Err(AdmissionError::NonceGap { sender, expected, actual }) = result
@@ -301,7 +302,7 @@ impl Chain {
             && Instant::now() < deadline
         {
             known_nonce = Some(expected.max(self.wait_for_nonce(handle, sender, actual, deadline).await));
-            result = handle.submit_next_transaction(transaction.clone()).await;
+            result = handle.pool().submit_next_transaction(transaction.clone()).await;
         }
         let acceptance = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {

@@ -112,10 +112,10 @@ fn run_with_skipped_message(check: impl AsyncFnOnce(&mut Cluster, &Endpoint, [By
         withhold_older_blocks(&cluster);
         let transactions = [(); 2].map(|()| cluster.sign_payment(SOURCE, DESTINATION));
         let verifier = cluster.get_chain(VERIFIERS[0], SOURCE);
-        verifier.submit_next_transaction(transactions[0].clone()).await.unwrap();
+        verifier.pool().submit_next_transaction(transactions[0].clone()).await.unwrap();
         cluster.sleep_ms(3_000).await;
         cluster.simulation.kill_process(OPERATOR);
-        verifier.submit_next_transaction(transactions[1].clone()).await.unwrap();
+        verifier.pool().submit_next_transaction(transactions[1].clone()).await.unwrap();
         for chain in [SOURCE, DESTINATION] {
             cluster.send_payments(VERIFIERS[0], chain, chain, 400).await;
         }
@@ -257,7 +257,7 @@ fn only_a_large_receipt_needs_a_query_thread() {
             let unsigned =
                 UnsignedTransaction { chain: SOURCE, nonce, gas_limit: 8_000_000, input, ..Default::default() };
             let raw = cluster.wallet.sign_transaction(unsigned);
-            let hash = cluster.get_chain(OPERATOR, SOURCE).submit_next_transaction(raw).await.unwrap();
+            let hash = cluster.get_chain(OPERATOR, SOURCE).pool().submit_next_transaction(raw).await.unwrap();
             cluster.sleep_ms(1_000).await;
             assert_eq!(endpoint.call_method("eth_getTransactionReceipt", json!(hash)).err(), expected);
         }
@@ -311,7 +311,7 @@ fn bytes_that_a_speculative_block_has_executed_are_pooled_when_their_hash_is_ret
     run_cluster(async |mut cluster| {
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
         let raw = cluster.sign_payment(SOURCE, SOURCE);
-        let hash = cluster.get_chain(VERIFIERS[0], SOURCE).submit_next_transaction(raw.clone()).await.unwrap();
+        let hash = cluster.get_chain(VERIFIERS[0], SOURCE).pool().submit_next_transaction(raw.clone()).await.unwrap();
         cluster.simulation.wait_until(TIMEOUT, || cluster.get_pending_balance(OPERATOR) == 1).await;
         assert_eq!(Endpoint::start(&cluster).send_transaction(&cluster, raw).await, Ok(json!(hash)));
         assert!(cluster.get_chain(OPERATOR, SOURCE).get_pool_transaction(&hash).is_some());
@@ -338,7 +338,7 @@ fn a_sender_that_has_read_its_nonce_gets_the_next_one_from_every_node_after_its_
 fn each_confirmation_on_an_idle_chain_takes_three_seconds_of_polls_and_half_a_second() {
     run_cluster(async |mut cluster| {
         let (endpoint, raw) = (Endpoint::start(&cluster), cluster.sign_payment(SOURCE, SOURCE));
-        let hash = cluster.get_chain(OPERATOR, SOURCE).submit_next_transaction(raw).await.unwrap();
+        let hash = cluster.get_chain(OPERATOR, SOURCE).pool().submit_next_transaction(raw).await.unwrap();
         cluster.sleep_ms(2_000).await;
         assert_eq!(endpoint.call_method("eth_getTransactionReceipt", json!(hash)).unwrap()["blockNumber"], "0x1");
         for number in 1..=2 {
@@ -358,7 +358,7 @@ fn the_status_of_an_expired_transaction_names_both_causes() {
     run_cluster(async |mut cluster| {
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
         let record = DroppedTransaction { sender: RECIPIENT, nonce: 0, cause: DropCause::Expired, first_block: 1 };
-        cluster.get_chain(OPERATOR, SOURCE).record_dropped_transaction(&Hash::ZERO, record);
+        cluster.get_chain(OPERATOR, SOURCE).pool().record_drop(&Hash::ZERO, record);
         let status =
             Endpoint::start(&cluster).call_method("interlane_getTransactionStatus", json!(Hash::ZERO)).unwrap();
         let message = status["message"].as_str().unwrap();

@@ -14,23 +14,20 @@ use std::time::Duration;
 use alloy_consensus::Transaction as _;
 use interlane_execution::{Transaction, UnrecoveredTransaction};
 use interlane_primitives::{Bytes, Hash};
+use interlane_runtime::CpuShare;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::merging::SmallQueues;
 use self::queue::{Request, RequestQueue};
-use crate::chain::{ChainTracker, Progress};
-use crate::context::NodeContext;
-use crate::mempool::DropCause;
-use crate::pool::ChainPool;
-use crate::{AdmissionError, NotReady, Overload};
+use crate::{AdmissionError, ChainPool, DropCause, NotReady, Overload};
 
-/// The limit of [`Admission::wait_for_execution`], which a nonce gap or a change of leader reaches.
+/// The limit of [`ChainPool::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
-/// The limit of [`Admission::wait_for_prompt_ordering`]. With longer base blocks, all nodes have a preview by then.
+/// The limit of [`ChainPool::wait_for_prompt_ordering`]. With longer base blocks, all nodes have a preview by then.
 const PROMPT_ORDERING_TIMEOUT: Duration = Duration::from_millis(500);
-/// Further calls of [`Admission::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
+/// Further calls of [`ChainPool::wait_for_execution`] return at once. A WebSocket runs 256 calls at a time, so waiting
 /// never limits a client's rate.
 const MAX_EXECUTION_WAITERS: usize = 96;
 /// How long the predecessor of a provisional transaction has to arrive, through another job or another node.
@@ -39,35 +36,43 @@ const PROVISIONAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
 type AdmissionResult = Result<Hash, AdmissionError>;
 
-/// Admits the transactions of one chain.
+/// The requests of one chain that wait for their checks.
 pub(crate) struct Admission {
-    node: Arc<NodeContext>,
-    chain: Arc<ChainTracker>,
-    pool: Arc<ChainPool>,
     queue: Mutex<RequestQueue>,
     /// Signals that `queue` has enough requests for a job.
     pushed: Notify,
-    small_queues: Arc<SmallQueues>,
+    cpu_share: CpuShare,
     execution_waiters: Semaphore,
 }
 
+impl Default for Admission {
+    fn default() -> Self {
+        let (queue, pushed, cpu_share) = Default::default();
+        Self { queue, pushed, cpu_share, execution_waiters: Semaphore::new(MAX_EXECUTION_WAITERS) }
+    }
+}
+
 impl Admission {
-    pub fn new(
-        node: Arc<NodeContext>,
-        chain: Arc<ChainTracker>,
-        pool: Arc<ChainPool>,
-        small_queues: Arc<SmallQueues>,
-    ) -> Self {
-        let execution_waiters = Semaphore::new(MAX_EXECUTION_WAITERS);
-        Self { node, chain, pool, queue: Mutex::default(), pushed: Notify::new(), small_queues, execution_waiters }
+    /// Refuses the queued requests of a chain that has stopped.
+    pub fn clear_requests(&self) {
+        *self.queue.lock() = RequestQueue::default();
+    }
+}
+
+impl ChainPool {
+    /// Admits signed transactions, and returns the hash or the refusal of each.
+    ///
+    /// The node resubmits an admitted transaction until its nonce is finalized. Only a [`crate::TransactionLog`] stores it.
+    pub async fn submit_transactions(self: &Arc<Self>, transactions: Vec<Bytes>) -> Vec<AdmissionResult> {
+        self.admit_transactions(transactions, true).await
     }
 
-    /// See [`crate::ChainHandle::submit_transactions`].
-    pub async fn submit_transactions(
-        self: &Arc<Self>,
-        transactions: Vec<Bytes>,
-        allows_gaps: bool,
-    ) -> Vec<AdmissionResult> {
+    /// Like [`Self::submit_transactions`], but refuses a transaction that would have to wait for a lower nonce.
+    pub async fn submit_next_transaction(self: &Arc<Self>, transaction: Bytes) -> AdmissionResult {
+        self.admit_transactions(vec![transaction], false).await.remove(0)
+    }
+
+    async fn admit_transactions(self: &Arc<Self>, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
         if transactions.is_empty() {
             return Vec::new();
         }
@@ -85,24 +90,24 @@ impl Admission {
     /// Waits for the gaps of the provisional transactions among `results`, and refuses those whose gap stays open.
     async fn resolve_provisional(&self, results: &mut [AdmissionResult]) {
         let mut gaps = {
-            let mempool = self.pool.lock();
+            let pool = self.lock_pool();
             let hashes = results.iter().enumerate().filter_map(|(index, result)| Some((index, *result.as_ref().ok()?)));
-            Vec::from_iter(hashes.filter_map(|(index, hash)| Some((index, hash, mempool.find_provisional_gap(&hash)?))))
+            Vec::from_iter(hashes.filter_map(|(index, hash)| Some((index, hash, pool.find_provisional_gap(&hash)?))))
         };
-        let deadline = self.node.runtime.now() + PROVISIONAL_TIMEOUT;
+        let deadline = self.context.runtime.now() + PROVISIONAL_TIMEOUT;
         while !gaps.is_empty() {
-            self.node.runtime.sleep(PROVISIONAL_POLL_INTERVAL).await;
-            self.pool.update(|mempool| {
+            self.context.runtime.sleep(PROVISIONAL_POLL_INTERVAL).await;
+            self.update_pool(|pool| {
                 // Only the first open gap is read before the deadline, because execution needs this lock too.
-                let has_expired = self.node.runtime.now() >= deadline;
+                let has_expired = self.context.runtime.now() >= deadline;
                 while let Some(&(index, hash, nonce)) = gaps.last() {
                     // A concurrent request with the same transaction may have withdrawn it.
-                    let cause = mempool.find_dropped(self.chain.id(), &hash).map(|dropped| dropped.cause);
-                    if mempool.find_provisional_gap(&hash).is_some() || cause == Some(DropCause::Evicted) {
+                    let cause = pool.find_dropped(self.id, &hash).map(|dropped| dropped.cause);
+                    if pool.find_provisional_gap(&hash).is_some() || cause == Some(DropCause::Evicted) {
                         if !has_expired {
                             break;
                         }
-                        mempool.withdraw_provisional(&hash);
+                        pool.withdraw_provisional(&hash);
                         results[index] = Err(Overload::PredecessorRefused { nonce }.into());
                     }
                     gaps.pop();
@@ -112,12 +117,15 @@ impl Admission {
     }
 
     fn record_refused_nonces(&self, transactions: Vec<Bytes>) {
-        let decoded = transactions.into_iter().flat_map(|raw| UnrecoveredTransaction::decode(raw, self.chain.id()));
+        let decoded = transactions.into_iter().flat_map(|raw| UnrecoveredTransaction::decode(raw, self.id));
         let nonces = Vec::from_iter(decoded.map(|transaction| transaction.envelope().nonce()));
-        self.pool.update(|mempool| mempool.record_unattributed_refusals(&nonces, self.node.runtime.now()));
+        self.update_pool(|pool| pool.record_unattributed_refusals(&nonces, self.context.runtime.now()));
     }
 
-    /// See [`crate::ChainHandle::wait_for_execution`].
+    /// Waits briefly for [`Self::wait_for_ordering`] of the admitted transactions among `results`, and returns whether
+    /// it has completed. An overloaded chain does not wait, nor do refusals that open a nonce gap.
+    ///
+    /// If the chain stops meanwhile, its pool is lost, and each hash becomes [`AdmissionError::Interrupted`].
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) -> bool {
         let opens_gap = |error: &AdmissionError| {
             error.is_retryable()
@@ -126,10 +134,10 @@ impl Admission {
         if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.has_backlog() {
             return false;
         }
-        let Ok(_permit) = self.execution_waiters.try_acquire() else { return false };
+        let Ok(_permit) = self.admission.execution_waiters.try_acquire() else { return false };
         let hashes = Vec::from_iter(results.iter().flatten().copied());
-        let is_ordered = self.node.runtime.timeout(EXECUTION_TIMEOUT, self.wait_for_ordering(&hashes)).await.is_ok();
-        if let Err(NotReady::Halted { .. }) = self.chain.check_ready() {
+        let is_ordered = self.context.runtime.timeout(EXECUTION_TIMEOUT, self.wait_for_ordering(&hashes)).await.is_ok();
+        if let Err(NotReady::Halted { .. }) = self.source.check_ready() {
             results
                 .iter_mut()
                 .filter(|result| result.is_ok())
@@ -138,41 +146,40 @@ impl Admission {
         is_ordered
     }
 
-    /// See [`crate::ChainHandle::wait_for_prompt_ordering`].
+    /// Waits briefly for [`Self::wait_for_ordering`] of the transaction with `hash`, unless the chain is overloaded.
     pub async fn wait_for_prompt_ordering(&self, hash: Hash) {
         if !self.has_backlog() {
-            self.node.runtime.timeout(PROMPT_ORDERING_TIMEOUT, self.wait_for_ordering(&[hash])).await.ok();
+            self.context.runtime.timeout(PROMPT_ORDERING_TIMEOUT, self.wait_for_ordering(&[hash])).await.ok();
         }
     }
 
-    /// See [`crate::ChainHandle::wait_for_ordering`].
+    /// Waits until inputs on the base layer have used the nonces of the pooled transactions among `hashes`. They are then
+    /// on the storage group, and outlive this node and its batcher. A preview does not count.
     pub async fn wait_for_ordering(&self, hashes: &[Hash]) {
         let mut transactions = {
-            let mempool = self.pool.lock();
-            Vec::from_iter(hashes.iter().filter_map(|hash| mempool.get_transaction(hash).cloned()))
+            let pool = self.lock_pool();
+            Vec::from_iter(hashes.iter().filter_map(|hash| pool.get_transaction(hash).cloned()))
         };
         let mut known_hash = None;
         while !transactions.is_empty() {
-            let find_newer = |progress: &Progress| {
-                progress.find_ordered_state().filter(|state| Some(state.block_hash()) != known_hash).cloned()
-            };
-            let state = self.chain.wait_until(find_newer).await;
+            let state = self.source.wait_for_ordered_state(known_hash).await;
             known_hash = Some(state.block_hash());
             while transactions.pop_if(|last| last.nonce < state.get_account(last.sender).nonce).is_some() {}
         }
     }
 
-    /// See [`crate::ChainHandle::pool_executed_transaction`].
-    pub fn pool_executed(&self, transaction: Arc<Transaction>, finalized_number: u64) {
+    /// Pools `transaction`, which a block after the finalized block `finalized_number` has executed, so that the node
+    /// submits it again after a rollback. Another transaction with its nonce stays in its place.
+    pub fn insert_executed(&self, transaction: Arc<Transaction>, finalized_number: u64) {
         let Ok(forced_chain) = self.check_ledger_rules(&transaction) else { return };
-        let now = self.node.runtime.now();
-        self.pool.update(|mempool| mempool.insert_executed(transaction, forced_chain, finalized_number, now));
+        let now = self.context.runtime.now();
+        self.update_pool(|pool| pool.insert_executed(transaction, forced_chain, finalized_number, now));
     }
 
     /// Returns whether a new transaction will wait in the pool for longer than [`Self::wait_for_execution`] would.
     fn has_backlog(&self) -> bool {
-        let oldest = self.pool.lock().get_oldest_outgoing_time();
-        oldest.is_some_and(|time| self.node.runtime.now() > time + EXECUTION_TIMEOUT)
+        let oldest = self.lock_pool().get_oldest_outgoing_time();
+        oldest.is_some_and(|time| self.context.runtime.now() > time + EXECUTION_TIMEOUT)
     }
 
     fn queue_request(
@@ -180,10 +187,10 @@ impl Admission {
         transactions: Vec<Bytes>,
         allows_gaps: bool,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
-        let (finalized_state, state) = self.chain.get_admission_states()?;
-        let ((reply, receiver), received_at) = (oneshot::channel(), self.node.runtime.now());
-        let readiness = self.chain.check_ready();
-        let mut queue = self.queue.lock();
+        let (finalized_state, state) = self.source.get_admission_states()?;
+        let ((reply, receiver), received_at) = (oneshot::channel(), self.context.runtime.now());
+        let readiness = self.source.check_ready();
+        let mut queue = self.admission.queue.lock();
         if let Err(overload) = queue.check_capacity() {
             drop(queue);
             self.record_refused_nonces(transactions);
@@ -201,16 +208,11 @@ impl Admission {
         let has_remainder = queue.has_remainder();
         drop(queue);
         if has_remainder {
-            self.small_queues.push_chain(self)
+            self.context.small_queues.push_chain(self)
         } else {
-            self.pushed.notify_one()
+            self.admission.pushed.notify_one()
         }
         Ok(receiver)
-    }
-
-    /// Refuses the queued requests of a chain that has stopped.
-    pub fn clear_requests(&self) {
-        *self.queue.lock() = RequestQueue::default();
     }
 }
 

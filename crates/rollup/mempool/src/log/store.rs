@@ -135,7 +135,8 @@ impl Store {
     }
 
     /// Forgets the transactions that have left their pool, and deletes the segments that only those need.
-    pub fn remove_obsolete(&mut self, get_state: impl Fn(&StoredTransaction) -> PoolState) -> io::Result<()> {
+    /// `get_state` is called in the order of [`Self::iter_transactions`].
+    pub fn remove_obsolete(&mut self, mut get_state: impl FnMut(&StoredTransaction) -> PoolState) -> io::Result<()> {
         let mut dropped = Vec::new();
         self.transactions.retain(|&key, (_, stored)| {
             let state = get_state(stored);

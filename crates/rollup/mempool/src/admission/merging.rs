@@ -12,9 +12,9 @@ use interlane_runtime::{CpuShare, JobClass, Runtime};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
-use super::Admission;
 use super::jobs::{ChainRequests, admit_requests};
 use super::queue::{MAX_JOBS, MIN_JOB_SIZE};
+use crate::ChainPool;
 
 /// Least time between the starts of two rounds of shared jobs.
 const MERGE_INTERVAL: Duration = Duration::from_millis(3);
@@ -22,17 +22,17 @@ const MERGE_INTERVAL: Duration = Duration::from_millis(3);
 /// The chains whose queue is too short for a job of its own.
 #[derive(Default)]
 pub(crate) struct SmallQueues {
-    chains: Mutex<BTreeMap<ChainId, Arc<Admission>>>,
+    chains: Mutex<BTreeMap<ChainId, Arc<ChainPool>>>,
     pushed: Notify,
 }
 
 impl SmallQueues {
-    pub(super) fn push_chain(&self, admission: &Arc<Admission>) {
+    pub(super) fn push_chain(&self, chain: &Arc<ChainPool>) {
         let mut chains = self.chains.lock();
         if chains.is_empty() {
             self.pushed.notify_one();
         }
-        chains.entry(admission.chain.id()).or_insert_with(|| admission.clone());
+        chains.entry(chain.id).or_insert_with(|| chain.clone());
     }
 
     /// Runs the shared jobs. Together they have the CPU share and the job limit of one chain.
@@ -57,15 +57,15 @@ impl SmallQueues {
 }
 
 /// Takes the requests of `chains` until they fill a job.
-fn take_shared_job(chains: &mut impl Iterator<Item = Arc<Admission>>) -> Vec<ChainRequests> {
+fn take_shared_job(chains: &mut impl Iterator<Item = Arc<ChainPool>>) -> Vec<ChainRequests> {
     let (mut job, mut job_size) = (Vec::new(), 0);
     while job_size < MIN_JOB_SIZE
-        && let Some(admission) = chains.next()
+        && let Some(chain) = chains.next()
     {
-        let taken = admission.queue.lock().take_remainder();
+        let taken = chain.admission.queue.lock().take_remainder();
         if let Some((requests, size)) = taken {
             job_size += size;
-            job.push(ChainRequests { admission, requests });
+            job.push(ChainRequests { chain, requests });
         }
     }
     job

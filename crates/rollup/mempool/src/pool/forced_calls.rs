@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use interlane_primitives::Address;
 use interlane_runtime::Instant;
 
-use super::{DropCause, Mempool, SenderQueue};
+use super::{DropCause, Pool, SenderQueue, Timer};
 
 impl SenderQueue {
     pub(super) fn is_held(&self, nonce: u64) -> bool {
@@ -29,7 +29,7 @@ impl SenderQueue {
     }
 }
 
-impl Mempool {
+impl Pool {
     /// Drops the next call of `sender` if its rollup has had no capacity for `gap_timeout`, which frees its nonce.
     ///
     /// Timers do not fire while the node is unready, as in a halt of the log, so the time since `deadline` does not count.
@@ -49,7 +49,7 @@ impl Mempool {
         queue.timer_nonce = 0;
         if queue.timer_deadline.is_none_or(|deadline| deadline > now) {
             queue.timer_deadline = Some(now);
-            self.timers.push(Reverse((now, sender)));
+            self.timers.push(Reverse(Timer { deadline: now, sender }));
         }
     }
 }

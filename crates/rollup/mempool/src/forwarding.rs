@@ -10,38 +10,42 @@ use interlane_wire::Refusal;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
 use tokio::sync::Semaphore;
 
-use crate::node::Node;
-use crate::{AdmissionError, ChainHandle};
+use crate::{AdmissionError, ChainPool, Mempool};
 
 /// Anyone can forward transactions, so all callers together have this many bytes in admission: one largest call.
 const MAX_UNCHECKED_BYTES: usize = crate::submission::MAX_CALL_BYTES;
 /// Counted for a shorter item, which has no room for a signature.
 const MIN_TRANSACTION_BYTES: usize = 64;
 
-/// Returns the nodes that take the chain's transactions from this one, in order of preference.
-pub(crate) fn list_submission_targets(node: &Node, handle: &ChainHandle) -> Vec<NodeId> {
-    if !node.context.is_replica() {
-        return handle.tracker().list_batchers();
+impl ChainPool {
+    /// Returns the nodes that take the chain's transactions from this one, in order of preference.
+    pub(crate) fn list_submission_targets(&self) -> Vec<NodeId> {
+        let registry = self.context.source.get_registry();
+        let Some(spec) = registry.chains.get(usize::from(self.index.0)) else { return Vec::new() };
+        if !self.context.config.is_replica {
+            return registry.iter_batchers(spec).collect();
+        }
+        self.context.network.list_distinct_routes(&[&spec.operators[..], &spec.verifiers].concat())
     }
-    let registry = node.context.get_registry();
-    let nodes = registry
-        .find_chain(handle.id())
-        .map_or(Vec::new(), |(_, spec)| [&spec.operators[..], &spec.verifiers].concat());
-    node.context.network.list_distinct_routes(&nodes)
 }
 
-pub(crate) fn register_handler(node: &Arc<Node>) {
-    let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_UNCHECKED_BYTES)));
-    node.context.network.serve_calls(move |_, request| admit_forwarded(server.clone(), permits.clone(), request));
+pub(crate) fn register_handler(mempool: &Arc<Mempool>) {
+    let (server, permits) = (mempool.clone(), Arc::new(Semaphore::new(MAX_UNCHECKED_BYTES)));
+    mempool.context.network.serve_calls(move |_, request| admit_forwarded(server.clone(), permits.clone(), request));
 }
 
 /// Admits a replica's transactions. The answer lists the chains for which the replica should send them again.
 async fn admit_forwarded(
-    node: Arc<Node>,
+    mempool: Arc<Mempool>,
     permits: Arc<Semaphore>,
     SubmitTransactions(parts): SubmitTransactions,
 ) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
-    crate::server::check_count("chains", parts.len(), MAX_CHAINS)?;
+    if parts.len() > MAX_CHAINS {
+        return Err(Refusal::Invalid(format!(
+            "too many chains: expected at most {MAX_CHAINS}, actual {}",
+            parts.len()
+        )));
+    }
     let transactions = parts.iter().flat_map(|(_, transactions)| transactions);
     let byte_count: usize = transactions.map(|transaction| transaction.raw.len().max(MIN_TRANSACTION_BYTES)).sum();
     let _permit = permits.try_acquire_many(u32::try_from(byte_count).unwrap_or(u32::MAX)).map_err(|_| {
@@ -50,30 +54,31 @@ async fn admit_forwarded(
         ))
     })?;
     let admissions = parts.into_iter().map(async |(chain, transactions)| {
-        admit_chain_transactions(&node, chain, transactions).await.err().map(|refusal| (chain, refusal))
+        admit_chain_transactions(&mempool, chain, transactions).await.err().map(|refusal| (chain, refusal))
     });
     Ok(join_all(admissions).await.into_iter().flatten().collect())
 }
 
 async fn admit_chain_transactions(
-    node: &Arc<Node>,
-    chain: ChainId,
+    mempool: &Mempool,
+    id: ChainId,
     mut transactions: Vec<AdmittedTransaction>,
 ) -> Result<(), Refusal> {
-    let handle = node.require_chain(chain)?;
-    if handle.index() == ChainIndex::LEDGER {
+    let chain =
+        mempool.get_chain(id).ok_or_else(|| Refusal::NotFound(format!("this node does not host chain {id}")))?;
+    if chain.index == ChainIndex::LEDGER {
         return Err(Refusal::Invalid("the base ledger has no replicas".into()));
     }
-    let filler = handle.services().fillers.get_transaction(chain);
+    let filler = chain.fillers.get_transaction(id);
     if transactions.pop_if(|transaction| transaction.raw == *filler).is_some() {
-        handle.request_empty_block();
+        chain.request_empty_block();
     }
     // Any other error is one that the replica finds in its own state once it has caught up.
     let is_temporary = |error: &AdmissionError| {
         matches!(error, AdmissionError::NotReady(_) | AdmissionError::Overloaded(_) | AdmissionError::Interrupted)
     };
     let results =
-        handle.submit_transactions(transactions.into_iter().map(|transaction| transaction.raw).collect()).await;
+        chain.submit_transactions(transactions.into_iter().map(|transaction| transaction.raw).collect()).await;
     results
         .into_iter()
         .filter_map(Result::err)

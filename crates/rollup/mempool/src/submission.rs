@@ -18,17 +18,15 @@ use interlane_runtime::Instant;
 use interlane_wire::Refusal;
 use interlane_wire::base::PostLedgerTransactions;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
+use itertools::izip;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tracing::debug;
 
-use crate::ChainHandle;
 use crate::batcher_latency::BatcherLatencies;
-use crate::context::NodeContext;
-use crate::forwarding::list_submission_targets;
-use crate::node::Node;
-use crate::pool::compute_resubmit_timeout;
+use crate::context::Context;
 use crate::window::SendWindow;
+use crate::{ChainPool, Mempool};
 
 /// Least time between two calls to one batcher, which cuts a batch far less often.
 const SEND_INTERVAL: Duration = Duration::from_millis(4);
@@ -91,7 +89,7 @@ struct Route {
 
 /// One chain's share of a call.
 struct Part {
-    handle: ChainHandle,
+    chain: Arc<ChainPool>,
     generation: usize,
     taken_at: Instant,
     transactions: Vec<AdmittedTransaction>,
@@ -104,7 +102,8 @@ struct Answer {
 }
 
 struct Submitter {
-    node: Arc<Node>,
+    mempool: Arc<Mempool>,
+    context: Arc<Context>,
     routes: BTreeMap<ChainId, Route>,
     windows: BTreeMap<ChainId, SendWindow>,
     /// Timers do not fire before this time, because a finality stall holds back what was sent before it.
@@ -115,10 +114,12 @@ struct Submitter {
     latencies: BatcherLatencies,
 }
 
-pub(crate) async fn run_submission(node: Arc<Node>) {
-    let runtime = &node.context.runtime;
+pub(crate) async fn run_submission(mempool: Arc<Mempool>) {
+    let context = mempool.context.clone();
+    let runtime = &context.runtime;
     let mut submitter = Submitter {
-        node: node.clone(),
+        mempool,
+        context: context.clone(),
         routes: BTreeMap::new(),
         windows: BTreeMap::new(),
         timers_resume_at: Instant::default(),
@@ -137,7 +138,7 @@ pub(crate) async fn run_submission(node: Arc<Node>) {
                 submitter.check_timers();
                 timer = runtime.sleep(TIMER_INTERVAL);
             }
-            () = node.submissions.pushed.notified(), if submitter.calls.len() < MAX_OUTSTANDING_CALLS => {
+            () = context.submissions.pushed.notified(), if submitter.calls.len() < MAX_OUTSTANDING_CALLS => {
                 submitter.send_transactions();
                 runtime.sleep(SEND_INTERVAL).await;
             }
@@ -146,120 +147,113 @@ pub(crate) async fn run_submission(node: Arc<Node>) {
 }
 
 impl Submitter {
-    /// Returns whether nothing is ordered, so that transactions must wait in the pools.
-    fn is_finality_stalled(&self) -> bool {
-        let head = self.node.context.base.get_head();
-        self.node.context.parameters.get_effective(&head.header).is_finality_stalled(&head.header)
-    }
-
     /// A chain with transactions left schedules itself again.
     fn send_transactions(&mut self) {
-        if self.is_finality_stalled() {
-            return self.node.submissions.pushed.notify_one();
+        if self.context.source.is_finality_stalled() {
+            return self.context.submissions.pushed.notify_one();
         }
-        let (now, block_time) = (self.node.context.runtime.now(), self.node.context.parameters.block_time());
-        let chains = std::mem::take(&mut *self.node.submissions.chains.lock());
+        let (now, block_time) = (self.context.runtime.now(), self.context.get_block_time());
+        let ids = std::mem::take(&mut *self.context.submissions.chains.lock());
         let mut calls = BTreeMap::<NodeId, Vec<Part>>::new();
         let mut call_bytes = MAX_CALL_BYTES;
-        for handle in chains.into_iter().filter_map(|chain| self.node.get_chain(chain)) {
-            let route = self.routes.entry(handle.id()).or_default();
+        for chain in ids.into_iter().filter_map(|id| self.mempool.get_chain(id)) {
+            let route = self.routes.entry(chain.id).or_default();
             if !route.refused.is_empty() {
                 continue;
             }
-            let load = handle.tracker().read_progress().measure_load(now);
-            let window = self.windows.entry(handle.id()).or_default();
+            let load = chain.source.measure_load(now);
+            let window = self.windows.entry(chain.id).or_default();
             let allowance = window.compute_allowance(load, block_time, now);
-            let price = handle.tracker().get_price();
-            let (transactions, work) = handle.pool().update(|mempool| {
-                mempool.set_price(price);
-                mempool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES), allowance, now)
+            let price = chain.get_price();
+            let (transactions, work) = chain.update_pool(|pool| {
+                pool.set_price(price);
+                pool.take_outgoing(call_bytes.min(MAX_BATCH_BYTES), allowance, now)
             });
             if transactions.is_empty() {
                 continue;
             }
             window.record_send(work, allowance, load, now);
             call_bytes -= transactions.iter().map(|transaction| transaction.raw.len()).sum::<usize>();
-            if handle.index() == ChainIndex::LEDGER {
+            if chain.index == ChainIndex::LEDGER {
                 let transactions = transactions.into_iter().map(|transaction| transaction.raw).collect();
-                self.node
-                    .context
+                self.context
                     .network
-                    .broadcast(self.node.context.base_client.validators(), &PostLedgerTransactions(transactions));
+                    .broadcast(&self.context.source.list_validators(), &PostLedgerTransactions(transactions));
                 continue;
             }
-            let batchers = list_submission_targets(&self.node, &handle);
+            let batchers = chain.list_submission_targets();
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
                 route.batcher.get_or_insert(batchers[index]);
-                let part = Part { handle, generation: route.generation, taken_at: now, transactions };
+                let part = Part { chain, generation: route.generation, taken_at: now, transactions };
                 calls.entry(batchers[index]).or_default().push(part);
             }
         }
-        let sent_at = self.node.context.runtime.now();
-        let timeout = CALL_TIMEOUT + self.node.context.parameters.block_time().min(Duration::from_secs(1));
+        let sent_at = self.context.runtime.now();
+        let timeout = CALL_TIMEOUT + self.context.get_block_time().min(Duration::from_secs(1));
         for (batcher, parts) in calls {
             let request =
-                SubmitTransactions(parts.iter().map(|part| (part.handle.id(), part.transactions.clone())).collect());
-            let failure_count = parts.iter().map(|part| self.routes[&part.handle.id()].failure_count).fold(0, u32::max);
+                SubmitTransactions(parts.iter().map(|part| (part.chain.id, part.transactions.clone())).collect());
+            let failure_count = parts.iter().map(|part| self.routes[&part.chain.id].failure_count).fold(0, u32::max);
             let timeout = timeout * (1 << MAX_TIMEOUT_DOUBLINGS.min(failure_count / 2));
-            let call = self.node.context.network.call(batcher, &request, timeout);
+            let call = self.context.network.call(batcher, &request, timeout);
             self.calls.push(call.map(move |result| Answer { sent_at, parts, result }).boxed());
         }
     }
 
     fn apply_answer(&mut self, Answer { sent_at, parts, result }: Answer) {
-        let now = self.node.context.runtime.now();
+        let now = self.context.runtime.now();
         for part in parts {
-            let chain = part.handle.id();
-            let Some(route) = self.routes.get_mut(&chain).filter(|route| route.generation == part.generation) else {
+            let id = part.chain.id;
+            let Some(route) = self.routes.get_mut(&id).filter(|route| route.generation == part.generation) else {
                 continue;
             };
             route.outstanding_count -= 1;
-            match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == chain)) {
+            match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == id)) {
                 Ok(None) => (route.refused_since, route.failure_count) = (None, 0),
                 // The registry has replaced the batcher, in a block that need not be finalized yet.
-                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.handle, route.generation + 1, now),
+                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.chain, route.generation + 1, now),
                 Ok(Some((_, refusal))) => {
-                    debug!(%chain, %refusal, "the batcher refused transactions");
+                    debug!(chain = %id, %refusal, "the batcher refused transactions");
                     route.refused_since.get_or_insert(sent_at);
                     route.refused.insert(sent_at, part);
                 }
                 Err(error) => {
-                    debug!(%chain, %error, "the batcher failed");
-                    route.change_batcher(&part.handle, route.generation + 1, now);
+                    debug!(chain = %id, %error, "the batcher failed");
+                    route.change_batcher(&part.chain, route.generation + 1, now);
                 }
             }
         }
     }
 
     fn check_timers(&mut self) {
-        let now = self.node.context.runtime.now();
-        if self.is_finality_stalled() {
-            self.timers_resume_at = now + compute_resubmit_timeout(&self.node.context.parameters);
+        let now = self.context.runtime.now();
+        if self.context.source.is_finality_stalled() {
+            self.timers_resume_at = now + self.context.compute_resubmit_timeout();
             return;
         }
-        let disconnected = std::mem::take(&mut *self.node.submissions.disconnected_batchers.lock());
+        let disconnected = std::mem::take(&mut *self.context.submissions.disconnected_batchers.lock());
         let mut probed_batchers = BTreeSet::new();
-        for handle in self.node.list_chains() {
-            if handle.pool().lock().is_idle() {
+        for chain in self.mempool.list_chains() {
+            if chain.lock_pool().is_idle() {
                 continue;
             }
             // A pool that has only ever held gapped transactions has no route yet, and still has timers.
-            let route = self.routes.entry(handle.id()).or_default();
+            let route = self.routes.entry(chain.id).or_default();
             if route.outstanding_count == 0 {
                 for part in std::mem::take(&mut route.refused).into_values().rev() {
-                    handle.pool().update(|mempool| mempool.return_outgoing(part.transactions, part.taken_at));
+                    chain.update_pool(|pool| pool.return_outgoing(part.transactions, part.taken_at));
                 }
             }
-            let has_timed_out = route.refused.is_empty() && now >= self.timers_resume_at && fire_timers(&handle, now);
-            self.node.submissions.timeout_count.fetch_add(has_timed_out.into(), Ordering::Relaxed);
-            let batchers = list_submission_targets(&self.node, &handle);
+            let has_timed_out = route.refused.is_empty() && now >= self.timers_resume_at && fire_timers(&chain, now);
+            self.context.submissions.timeout_count.fetch_add(has_timed_out.into(), Ordering::Relaxed);
+            let batchers = chain.list_submission_targets();
             let batcher_count = batchers.len();
             let is_refused = route.refused_since.is_some_and(|since| now > since + REFUSAL_TIMEOUT);
             if batcher_count < 2 {
                 // A refused call is repeated as it is, although its transactions may have left the pool.
                 if is_refused {
-                    route.change_batcher(&handle, route.generation + 1, now);
+                    route.change_batcher(&chain, route.generation + 1, now);
                 }
                 continue;
             }
@@ -274,17 +268,17 @@ impl Submitter {
                 .find(|&generation| !is_slow(generation))
                 .filter(|&generation| generation > route.generation);
             if has_timed_out || route.batcher.is_some_and(|key| disconnected.contains(&key)) || is_refused {
-                route.change_batcher(&handle, route.generation + 1, now);
+                route.change_batcher(&chain, route.generation + 1, now);
             } else if route.batcher.is_some_and(|key| key != batchers[route.generation % batcher_count]) {
                 // The registry has replaced the batcher's key, and the former holder drops what it had accepted.
-                route.change_batcher(&handle, route.generation + batcher_count, now);
+                route.change_batcher(&chain, route.generation + batcher_count, now);
             } else if !route.generation.is_multiple_of(batcher_count)
                 && now > route.changed_at + FALLBACK_DURATION
                 && !is_slow(0)
             {
-                route.change_batcher(&handle, route.generation.next_multiple_of(batcher_count), now);
+                route.change_batcher(&chain, route.generation.next_multiple_of(batcher_count), now);
             } else if let Some(generation) = faster {
-                route.change_batcher(&handle, generation, now);
+                route.change_batcher(&chain, generation, now);
             }
         }
         if now >= self.probed_at + PROBE_INTERVAL {
@@ -295,7 +289,7 @@ impl Submitter {
 
     /// A failed probe counts as a response after `CALL_TIMEOUT`.
     fn start_probe(&self, batcher: NodeId, now: Instant) {
-        let NodeContext { network, runtime, .. } = &*self.node.context;
+        let Context { network, runtime, .. } = &*self.context;
         let (call, runtime) = (network.call(batcher, &SubmitTransactions(Vec::new()), CALL_TIMEOUT), runtime.clone());
         self.probes
             .push(call.map(move |result| (batcher, result.map_or(CALL_TIMEOUT, |_| runtime.now() - now))).boxed());
@@ -304,7 +298,7 @@ impl Submitter {
 
 impl Route {
     /// Sends every unexecuted transaction to the new batcher, so that each sender's nonces reach it in order.
-    fn change_batcher(&mut self, handle: &ChainHandle, generation: usize, now: Instant) {
+    fn change_batcher(&mut self, chain: &Arc<ChainPool>, generation: usize, now: Instant) {
         let is_repeated = self.generation > 0 && now < self.changed_at + TIMER_INTERVAL;
         *self = Self {
             generation,
@@ -315,33 +309,35 @@ impl Route {
         if is_repeated {
             // With every batcher down, each is tried once per timer check.
             self.refused
-                .insert(now, Part { handle: handle.clone(), generation, taken_at: now, transactions: Vec::new() });
+                .insert(now, Part { chain: chain.clone(), generation, taken_at: now, transactions: Vec::new() });
         }
         metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
-        if let Some(state) = handle.tracker().get_tip_state() {
-            handle.pool().update(|mempool| mempool.resubmit_all(now, |sender| state.get_account(sender)));
+        if let Some(state) = chain.source.get_tip_state() {
+            let senders = chain.lock_pool().list_unexecuted_senders();
+            let accounts = state.get_accounts(senders.iter().copied());
+            chain.update_pool(|pool| pool.resubmit_all(senders.into_iter().zip(accounts), now));
         }
     }
 }
 
 /// Returns whether a submitted transaction has timed out. Only a node that is up to date can tell.
-fn fire_timers(handle: &ChainHandle, now: Instant) -> bool {
-    let observed_until = {
-        let progress = handle.tracker().read_progress();
-        progress.get_arrival_after(progress.get_tip_number()).unwrap_or(now)
-    };
-    let (Ok(state), Ok(finalized)) = (handle.get_pending_state(), handle.get_finalized_state()) else { return false };
-    let price = handle.tracker().get_price();
-    let frozen_chains = handle.get_node().get_registry().rules.freezes.iter().map(|freeze| freeze.chain).collect();
-    let sender_count = handle.pool().update(|mempool| {
-        mempool.set_frozen_chains(frozen_chains);
-        mempool.set_price(price);
-        mempool.fire_timers(
-            observed_until,
-            now,
-            |sender| state.get_account(sender),
-            |sender| finalized.get_account(sender).nonce,
-        )
+fn fire_timers(chain: &ChainPool, now: Instant) -> bool {
+    let observed_until = chain.source.get_unexecuted_arrival().unwrap_or(now);
+    let Ok((finalized, state)) = chain.get_ready_states() else { return false };
+    let timers = chain.lock_pool().take_due_timers(observed_until);
+    if timers.is_empty() {
+        return false;
+    }
+    let [accounts, finalized_accounts] =
+        [state, finalized].map(|state| state.get_accounts(timers.iter().map(|timer| timer.sender)));
+    let price = chain.get_price();
+    let frozen_chains = chain.context.source.get_registry().rules.freezes.iter().map(|freeze| freeze.chain).collect();
+    let sender_count = chain.update_pool(|pool| {
+        pool.set_frozen_chains(frozen_chains);
+        pool.set_price(price);
+        izip!(timers, accounts, finalized_accounts)
+            .filter(|&(timer, account, finalized)| pool.fire_timer(timer, account, finalized.nonce, now))
+            .count()
     });
     metrics::counter!("interlane_rollup_resubmitted_senders_total").increment(sender_count as u64);
     sender_count > 0

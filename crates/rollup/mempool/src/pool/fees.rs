@@ -6,7 +6,7 @@ use interlane_execution::Transaction;
 use interlane_primitives::Address;
 use interlane_runtime::Instant;
 
-use super::{DropCause, Mempool};
+use super::{DropCause, Pool};
 use crate::error::AdmissionError;
 use crate::price::Price;
 
@@ -15,7 +15,7 @@ pub(super) fn get_priority_fee(transaction: &Transaction, base_fee: u64) -> u128
     transaction.compute_gas_price(base_fee).saturating_sub(base_fee.into())
 }
 
-impl Mempool {
+impl Pool {
     /// Sets the price by which the pool judges fees from now on.
     pub fn set_price(&mut self, price: Price) {
         (self.price, self.base_fee) = (price, price.compute_base_fee());

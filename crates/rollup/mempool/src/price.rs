@@ -3,7 +3,7 @@
 use interlane_execution::BlockHeader;
 use interlane_primitives::{DrainTime, FeeParameters};
 
-use crate::context::NodeContext;
+use crate::NodeSource;
 
 /// Queued work counts for at most this backlog, which adds 12% to the price. It is only declared gas, which costs its
 /// sender nothing, and newer transactions overtake most of a long queue.
@@ -28,8 +28,8 @@ pub struct FeeQuote {
 }
 
 impl Price {
-    pub fn new(node: &NodeContext, tip: &BlockHeader) -> Self {
-        let timestamp_ms = node.base.get_head().header.timestamp_ms.max(tip.timestamp_ms);
+    pub fn new(node: &dyn NodeSource, tip: &BlockHeader) -> Self {
+        let timestamp_ms = node.get_base_timestamp_ms().max(tip.timestamp_ms);
         let parameters = node.get_registry().rules.get_fee_parameters(tip.chain);
         Self { parameters, backlog_ms: tip.drain_time().to_ms().saturating_sub(timestamp_ms) }
     }

@@ -13,15 +13,13 @@ use interlane_runtime::JobClass;
 use interlane_signatures::compute_keccak_hashes;
 use rayon::prelude::*;
 
-use super::Admission;
 use super::queue::{MAX_JOB_SIZE, Request};
-use crate::AdmissionError;
-use crate::context::record_stage;
-use crate::mempool::Candidate;
+use crate::pool::Candidate;
+use crate::{AdmissionError, ChainPool};
 
 /// One chain's part of a job.
 pub(super) struct ChainRequests {
-    pub admission: Arc<Admission>,
+    pub chain: Arc<ChainPool>,
     pub requests: Vec<Request>,
 }
 
@@ -45,35 +43,38 @@ impl<T> Entry<T> {
 pub(super) fn admit_requests(job: Vec<ChainRequests>) {
     let requests = job.iter().flat_map(|part| &part.requests);
     let mut unrecovered = Vec::with_capacity(requests.map(|request| request.transactions.len()).sum());
-    let decoded =
-        Vec::from_iter(job.iter().map(|part| part.admission.decode_requests(&part.requests, &mut unrecovered)));
+    let decoded = Vec::from_iter(job.iter().map(|part| part.chain.decode_requests(&part.requests, &mut unrecovered)));
     let recover_chunk = |chunk| Vec::from_iter(UnrecoveredTransaction::recover_all(chunk));
     let chunks: Vec<_> = unrecovered.into_par_iter().chunks(4 * MAX_JOB_SIZE).map(recover_chunk).collect();
     let mut recovered = chunks.into_iter().flatten();
     let mut take_recovered = |()| Ok(Arc::new(recovered.next().expect("each decoded transaction has a result")?));
-    for (ChainRequests { admission, requests }, entries) in job.into_iter().zip(decoded) {
+    for (ChainRequests { chain, requests }, entries) in job.into_iter().zip(decoded) {
         let entries = entries.into_iter().map(|entry| entry.and_then(&mut take_recovered)).collect();
-        let candidates = admission.create_candidates(&requests, entries);
-        admission.insert_candidates(requests, candidates);
+        let candidates = chain.create_candidates(&requests, entries);
+        chain.insert_candidates(requests, candidates);
     }
 }
 
-impl Admission {
-    /// Runs the chain's own jobs, while it has enough requests for them.
-    pub async fn run_jobs(self: Arc<Self>) -> Infallible {
+impl ChainPool {
+    /// Runs the chain's own admission jobs, while it has enough requests for them.
+    pub async fn run_admission(self: Arc<Self>) -> Infallible {
         let mut jobs = FuturesUnordered::new();
         loop {
-            while let Some(requests) = self.queue.lock().take_job(jobs.len()) {
-                let job = vec![ChainRequests { admission: self.clone(), requests }];
-                jobs.push(self.chain.run_job(JobClass::Admission, move || admit_requests(job)));
+            while let Some(requests) = self.admission.queue.lock().take_job(jobs.len()) {
+                let job = vec![ChainRequests { chain: self.clone(), requests }];
+                jobs.push(
+                    self.context
+                        .runtime
+                        .run_job(JobClass::Admission, &self.admission.cpu_share, move || admit_requests(job)),
+                );
             }
-            if self.queue.lock().has_remainder() {
-                self.small_queues.push_chain(&self);
+            if self.admission.queue.lock().has_remainder() {
+                self.context.small_queues.push_chain(&self);
             }
             tokio::select! {
                 biased;
                 Some(()) = jobs.next() => {}
-                () = self.pushed.notified() => {}
+                () = self.admission.pushed.notified() => {}
             }
         }
     }
@@ -83,13 +84,13 @@ impl Admission {
         let transactions = requests.iter().flat_map(|request| &request.transactions);
         let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.clone().map(|raw| &raw[..])));
         let repeats = {
-            let mempool = self.pool.lock();
-            Vec::from_iter(hashes.into_iter().map(|hash| mempool.get_transaction(&hash).map(|_| hash)))
+            let pool = self.lock_pool();
+            Vec::from_iter(hashes.into_iter().map(|hash| pool.get_transaction(&hash).map(|_| hash)))
         };
         let decode = |(raw, repeat): (&Bytes, Option<Hash>)| match repeat {
             Some(hash) => Entry::Repeat(hash),
             None => {
-                let result = UnrecoveredTransaction::decode(raw.clone(), self.chain.id());
+                let result = UnrecoveredTransaction::decode(raw.clone(), self.id);
                 Entry::New(result.map(|transaction| unrecovered.push(transaction)).map_err(Into::into))
             }
         };
@@ -102,11 +103,11 @@ impl Admission {
             Entry::New(Ok(transaction)) => Some(transaction.sender),
             _ => None,
         });
-        let (mut accounts, registry) = (state.get_accounts(senders).into_iter(), self.node.get_registry());
+        let (mut accounts, registry) = (state.get_accounts(senders).into_iter(), self.context.source.get_registry());
         let mut create_candidate = |transaction: Arc<Transaction>, allows_gap| {
             let account = accounts.next().expect("get_accounts returns one account for each sender");
             let forced_chain = self.check_ledger_rules(&transaction)?;
-            let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.chain.id()));
+            let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.id));
             // A used nonce keeps its own answer, because the transaction may be the one that used it.
             if registry.rules.find_freeze(chain).is_some() && *nonce >= account.nonce {
                 return Err(AdmissionError::Frozen(chain));
@@ -124,12 +125,12 @@ impl Admission {
 
     /// Returns the chain into which a transaction of the ledger forces an item.
     pub(super) fn check_ledger_rules(&self, transaction: &Transaction) -> Result<Option<ChainId>, AdmissionError> {
-        if self.chain.index() != ChainIndex::LEDGER {
+        if self.index != ChainIndex::LEDGER {
             return Ok(None);
         }
         let Some(forced) = transaction.validate_for_ledger()? else { return Ok(None) };
-        let registry = self.node.get_registry();
-        if forced.chain == self.chain.id() || registry.find_chain(forced.chain).is_none() {
+        let registry = self.context.source.get_registry();
+        if forced.chain == self.id || registry.find_chain(forced.chain).is_none() {
             return Err(AdmissionError::UnknownRollup(forced.chain));
         }
         check_item_version(&forced.item, registry.rules.get_current_version())?;
@@ -138,19 +139,19 @@ impl Admission {
 
     /// Adds `candidates` to the pool and answers `requests`.
     fn insert_candidates(&self, requests: Vec<Request>, candidates: Vec<Entry<Candidate>>) {
-        let (mut candidates, now) = (candidates.into_iter(), self.node.runtime.now());
-        record_stage("admission", now - requests[0].received_at);
-        let price = self.chain.get_price();
-        self.pool.reclaim_finalized();
+        let (mut candidates, now) = (candidates.into_iter(), self.context.runtime.now());
+        metrics::histogram!("interlane_stage_seconds", "stage" => "admission").record(now - requests[0].received_at);
+        let price = self.get_price();
+        self.reclaim_finalized();
         for Request { transactions, readiness, reply, .. } in requests {
-            let results = self.pool.update(|mempool| {
-                mempool.set_price(price);
+            let results = self.update_pool(|pool| {
+                pool.set_price(price);
                 let insert = |entry: Entry<Candidate>| match entry {
                     Entry::Repeat(hash) => Ok(hash),
                     Entry::New(candidate) => {
                         let candidate = candidate?;
                         let hash = candidate.transaction.hash;
-                        match (mempool.insert(candidate, now), &readiness) {
+                        match (pool.insert(candidate, now), &readiness) {
                             (Ok(()), _) => Ok(hash),
                             // A lagging state can lack the sender's funds and its latest nonces, and has an old base fee.
                             (

@@ -26,6 +26,7 @@ use interlane_execution::{Account, Transaction};
 use interlane_primitives::{Address, ChainId, Hash, Usage};
 use interlane_runtime::Instant;
 use interlane_wire::sequencer::AdmittedTransaction;
+use itertools::Itertools;
 use parking_lot::Mutex;
 
 use self::dropped::DropLog;
@@ -80,6 +81,12 @@ pub(crate) struct Candidate {
     pub forced_chain: Option<ChainId>,
     /// Whether the transaction may wait in the pool for a lower nonce.
     pub allows_gap: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Timer {
+    deadline: Instant,
+    pub sender: Address,
 }
 
 struct SenderQueue {
@@ -170,14 +177,14 @@ impl SenderQueue {
     }
 }
 
-pub(crate) struct Mempool {
+pub(crate) struct Pool {
     limits: PoolLimits,
     price: Price,
     /// That of `price`.
     base_fee: u64,
     by_hash: B256HashMap<Arc<Transaction>>,
     senders: AddressHashMap<SenderQueue>,
-    timers: BinaryHeap<Reverse<(Instant, Address)>>,
+    timers: BinaryHeap<Reverse<Timer>>,
     schedule: Schedule,
     /// Transactions that a batcher refused, with the time of that call.
     returned: VecDeque<(Instant, AdmittedTransaction)>,
@@ -195,7 +202,7 @@ fn get_footprint(transaction: &Transaction) -> usize {
     transaction.raw.len() + TRANSACTION_OVERHEAD_BYTES
 }
 
-impl Mempool {
+impl Pool {
     pub fn new(limits: PoolLimits, shared: Arc<SharedPoolState>) -> Self {
         let (by_hash, senders, timers, schedule, returned, refused, shares) = Default::default();
         Self {
@@ -224,10 +231,6 @@ impl Mempool {
     /// Returns whether the pool has no transaction and no timer.
     pub fn is_idle(&self) -> bool {
         self.timers.is_empty() && self.get_oldest_outgoing_time().is_none()
-    }
-
-    pub fn has_ungapped_transactions(&self) -> bool {
-        self.used_bytes > self.gapped_bytes
     }
 
     pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
@@ -499,7 +502,7 @@ impl Mempool {
         queue.timer_nonce = queue.sent_nonce;
         let deadline = now + self.limits.resubmit_timeout * (1 << queue.timeout_count.min(MAX_BACKOFF_EXPONENT));
         queue.timer_deadline = Some(deadline);
-        self.timers.push(Reverse((deadline, sender)));
+        self.timers.push(Reverse(Timer { deadline, sender }));
     }
 
     /// Releases the transactions whose gap was closed by the executed `(sender, nonce)` pairs, which may have come
@@ -530,51 +533,54 @@ impl Mempool {
         }
     }
 
-    /// Fires the timers up to `observed_until`, the time up to which `get_state` reflects every received input.
-    /// Returns the number of senders whose transactions were released again.
-    pub fn fire_timers(
-        &mut self,
-        observed_until: Instant,
-        now: Instant,
-        get_state: impl Fn(Address) -> Account,
-        get_finalized_nonce: impl Fn(Address) -> u64,
-    ) -> usize {
+    /// Removes and returns the timers up to `observed_until`, the time up to which the state reflects every received
+    /// input. The caller reads their senders' accounts, and passes each to [`Self::fire_timer`].
+    pub fn take_due_timers(&mut self, observed_until: Instant) -> Vec<Timer> {
         // A transaction that is still queued here cannot have timed out at the batcher.
         let observed_until = self.returned.front().map_or(observed_until, |(time, _)| observed_until.min(*time));
-        let (mut fired_count, mut resubmitted_count) = (0, 0);
-        while fired_count < MAX_FIRED_TIMERS
-            && let Some(&Reverse((deadline, sender))) = self.timers.peek().filter(|timer| timer.0.0 <= observed_until)
+        let mut timers = Vec::new();
+        while timers.len() < MAX_FIRED_TIMERS
+            && let Some(&Reverse(timer)) = self.timers.peek().filter(|timer| timer.0.deadline <= observed_until)
         {
-            if let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == Some(deadline)) {
-                fired_count += 1;
-                let state = get_state(sender);
-                queue.set_state_nonce(state.nonce);
-                if state.nonce < queue.timer_nonce {
-                    queue.timeout_count += 1;
-                    self.drop_unordered_call(sender, deadline, now);
-                    resubmitted_count += usize::from(self.resubmit_sender(sender, state, now));
-                } else if queue.needs_release() {
-                    queue.timeout_count = 0;
-                    self.resubmit_sender(sender, state, now);
-                } else {
-                    queue.timeout_count = 0;
-                    let missing_nonce = queue.find_missing_nonce(state.nonce);
-                    if missing_nonce != queue.next_nonce {
-                        self.release_from(sender, missing_nonce, now);
-                    } else if now - queue.released_at > self.limits.gap_timeout {
-                        self.drop_expired(sender, now);
-                    }
-                }
-                self.drop_frozen(sender, now);
-                // A nonce can be finalized during its transaction's admission, or by a snapshot.
-                if let Some(nonce) = get_finalized_nonce(sender).checked_sub(1) {
-                    self.remove_range(sender, 0..=nonce, |_| Some(DropCause::NonceUsed));
-                }
-                self.restart_timer(sender, now);
-            }
             self.timers.pop();
+            if self.senders.get(&timer.sender).is_some_and(|queue| queue.timer_deadline == Some(timer.deadline)) {
+                timers.push(timer);
+            }
         }
-        resubmitted_count
+        timers
+    }
+
+    /// Fires `timer` unless it has become obsolete. Returns whether its sender's transactions were released again.
+    pub fn fire_timer(&mut self, timer: Timer, state: Account, finalized_nonce: u64, now: Instant) -> bool {
+        let Timer { deadline, sender } = timer;
+        let Some(queue) = self.senders.get_mut(&sender).filter(|queue| queue.timer_deadline == Some(deadline)) else {
+            return false;
+        };
+        let mut is_resubmitted = false;
+        queue.set_state_nonce(state.nonce);
+        if state.nonce < queue.timer_nonce {
+            queue.timeout_count += 1;
+            self.drop_unordered_call(sender, deadline, now);
+            is_resubmitted = self.resubmit_sender(sender, state, now);
+        } else if queue.needs_release() {
+            queue.timeout_count = 0;
+            self.resubmit_sender(sender, state, now);
+        } else {
+            queue.timeout_count = 0;
+            let missing_nonce = queue.find_missing_nonce(state.nonce);
+            if missing_nonce != queue.next_nonce {
+                self.release_from(sender, missing_nonce, now);
+            } else if now - queue.released_at > self.limits.gap_timeout {
+                self.drop_expired(sender, now);
+            }
+        }
+        self.drop_frozen(sender, now);
+        // A nonce can be finalized during its transaction's admission, or by a snapshot.
+        if let Some(nonce) = finalized_nonce.checked_sub(1) {
+            self.remove_range(sender, 0..=nonce, |_| Some(DropCause::NonceUsed));
+        }
+        self.restart_timer(sender, now);
+        is_resubmitted
     }
 
     /// Drops the gapped transactions of `sender`, apart from those that were inserted within `gap_timeout`.
@@ -603,14 +609,17 @@ impl Mempool {
         }
     }
 
-    /// Releases every transaction again that was sent and has not been executed, for a new batcher.
-    pub fn resubmit_all(&mut self, now: Instant, get_state: impl Fn(Address) -> Account) {
-        self.returned.clear();
+    /// Returns the senders of the transactions that were sent and have not been executed, in order.
+    pub fn list_unexecuted_senders(&self) -> Vec<Address> {
         let unexecuted = self.senders.iter().filter(|(_, queue)| queue.state_nonce < queue.sent_nonce);
-        let mut senders: Vec<Address> = unexecuted.map(|(&sender, _)| sender).collect();
-        senders.sort_unstable();
-        for sender in senders {
-            self.resubmit_sender(sender, get_state(sender), now);
+        unexecuted.map(|(&sender, _)| sender).sorted_unstable().collect()
+    }
+
+    /// Releases the transactions of [`Self::list_unexecuted_senders`] again, for a new batcher.
+    pub fn resubmit_all(&mut self, accounts: impl Iterator<Item = (Address, Account)>, now: Instant) {
+        self.returned.clear();
+        for (sender, state) in accounts {
+            self.resubmit_sender(sender, state, now);
             self.restart_timer(sender, now);
         }
     }

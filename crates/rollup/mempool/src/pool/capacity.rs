@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use interlane_execution::Transaction;
 use interlane_primitives::Address;
 
-use super::{Candidate, DropCause, Mempool, get_priority_fee};
+use super::{Candidate, DropCause, Pool, get_priority_fee};
 use crate::error::Overload;
 
 /// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
@@ -15,7 +15,7 @@ pub(super) const FORCED_CHAIN_DIVISOR: usize = 16;
 /// One sender may hold a quarter of a pool that is half full, and at least this much.
 const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
 
-impl Mempool {
+impl Pool {
     /// Returns whether the pool is full enough for its size to refuse a transaction.
     pub fn is_half_full(&self) -> bool {
         self.used_bytes > self.limits.capacity_bytes / 2

@@ -10,7 +10,7 @@ use interlane_primitives::{Address, Hash};
 use interlane_runtime::Instant;
 
 use super::generations::Generations;
-use super::{DropCause, Mempool};
+use super::{DropCause, Pool};
 
 /// The records of one generation. Each count fills a hash table exactly, of 17 MiB and of 3 MiB.
 const SENDER_GENERATION_LENGTH: usize = 7 << 16;
@@ -48,7 +48,7 @@ impl RefusedNonces {
     }
 }
 
-impl Mempool {
+impl Pool {
     /// Records that transactions with `nonces` were refused before the recovery of their senders.
     pub fn record_unattributed_refusals(&mut self, nonces: &[u64], now: Instant) {
         for &nonce in nonces {

@@ -28,13 +28,13 @@ const MAX_RATE_FACTOR: f64 = 2.0;
 const RESERVED_DIVISOR: f64 = 8.0;
 
 /// Returns the size of `usage` in the unit of this module.
-pub(crate) fn compute_work(usage: Usage) -> u64 {
+pub fn compute_work(usage: Usage) -> u64 {
     usage.gas.saturating_add(usage.bytes.saturating_mul(GAS_PER_BYTE))
 }
 
 /// Measures how much work a chain executes per second while it has any.
 #[derive(Default)]
-pub(crate) struct CapacityEstimator {
+pub struct CapacityEstimator {
     work: f64,
     seconds: f64,
     updated_at: Instant,
@@ -60,7 +60,7 @@ impl CapacityEstimator {
 
 /// What one node knows of a chain's load.
 #[derive(Clone, Copy)]
-pub(crate) struct ChainLoad {
+pub struct ChainLoad {
     pub work_per_second: f64,
     /// On the base layer, and not both executed and committed.
     pub pending_work: u64,

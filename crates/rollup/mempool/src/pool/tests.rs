@@ -11,8 +11,8 @@ const TIMEOUT: Duration = Duration::from_secs(1);
 const UNLIMITED: Allowance = Allowance { work: u64::MAX, is_reserved: false };
 const FOOTPRINT: usize = TRANSACTION_OVERHEAD_BYTES + 1;
 
-fn create_pool() -> Mempool {
-    Mempool::new(
+fn create_pool() -> Pool {
+    Pool::new(
         PoolLimits {
             capacity_bytes: 8 * FOOTPRINT,
             resubmit_timeout: TIMEOUT,
@@ -59,30 +59,35 @@ fn create_other_candidate(sender_index: u8, nonce: u64) -> Candidate {
     candidate
 }
 
-fn find_cause(pool: &Mempool, nonce: u64, max_cost: Amount) -> Option<DropCause> {
+fn find_cause(pool: &Pool, nonce: u64, max_cost: Amount) -> Option<DropCause> {
     pool.find_dropped(1.into(), &create_transaction(nonce, max_cost).hash).map(|dropped| dropped.cause)
 }
 
-fn insert_nonces(pool: &mut Mempool, nonces: impl IntoIterator<Item = u64>) -> Result<(), AdmissionError> {
+fn insert_nonces(pool: &mut Pool, nonces: impl IntoIterator<Item = u64>) -> Result<(), AdmissionError> {
     let mut insert = |nonce| pool.insert(create_candidate(nonce, 1, 0), Instant::default());
     nonces.into_iter().try_for_each(&mut insert)
 }
 
-fn take_nonces(pool: &mut Mempool) -> Vec<u8> {
+fn take_nonces(pool: &mut Pool) -> Vec<u8> {
     take_nonces_at(pool, Instant::default(), UNLIMITED)
 }
 
-fn take_nonces_at(pool: &mut Mempool, now: Instant, allowance: Allowance) -> Vec<u8> {
+fn take_nonces_at(pool: &mut Pool, now: Instant, allowance: Allowance) -> Vec<u8> {
     pool.take_outgoing(1000, allowance, now).0.iter().map(|transaction| transaction.raw[0]).collect()
 }
 
-fn fire_timers(pool: &mut Mempool, seconds: u32, state: Account) -> usize {
+fn fire_timers(pool: &mut Pool, seconds: u32, state: Account) -> usize {
     let now = Instant::default() + TIMEOUT * seconds;
-    pool.fire_timers(now, now, |_| state, |_| 0)
+    pool.take_due_timers(now).into_iter().filter(|&timer| pool.fire_timer(timer, state, 0, now)).count()
+}
+
+fn resubmit_all(pool: &mut Pool, state: Account) {
+    let accounts = pool.list_unexecuted_senders().into_iter().map(|sender| (sender, state));
+    pool.resubmit_all(accounts, Instant::default());
 }
 
 /// Fires the timers in each second of `range`, while nothing executes. Returns the nonces that are sent.
-fn run_timers(pool: &mut Mempool, range: std::ops::RangeInclusive<u32>) -> Vec<u8> {
+fn run_timers(pool: &mut Pool, range: std::ops::RangeInclusive<u32>) -> Vec<u8> {
     let run_second = |seconds| {
         fire_timers(pool, seconds, create_state(0));
         take_nonces_at(pool, Instant::default() + TIMEOUT * seconds, UNLIMITED)
@@ -153,7 +158,7 @@ fn f27_capacity_is_bounded_and_freed_by_finalization() {
 #[test]
 fn f27_gapped_transactions_are_bounded_over_all_chains() {
     let mut first = create_pool();
-    let [mut second, mut third] = [(); 2].map(|()| Mempool::new(first.limits, first.shared.clone()));
+    let [mut second, mut third] = [(); 2].map(|()| Pool::new(first.limits, first.shared.clone()));
     insert_nonces(&mut first, 20..24).unwrap();
     insert_nonces(&mut second, 20..24).unwrap();
     assert_eq!(insert_nonces(&mut third, [20]), Err(Overload::GapQueueFull.into()));
@@ -183,7 +188,7 @@ fn f26_queued_transactions_are_not_queued_again() {
     let mut pool = create_pool();
     insert_nonces(&mut pool, 0..2).unwrap();
     assert_eq!(fire_timers(&mut pool, 100, create_state(0)), 0);
-    pool.resubmit_all(Instant::default(), |_| create_state(0));
+    resubmit_all(&mut pool, create_state(0));
     assert_eq!(take_nonces(&mut pool), [0, 1]);
 }
 
@@ -193,7 +198,8 @@ fn timer_removes_a_transaction_whose_finalization_was_missed() {
     insert_nonces(&mut pool, 0..2).unwrap();
     take_nonces(&mut pool);
     let now = Instant::default() + TIMEOUT;
-    pool.fire_timers(now, now, |_| create_state(2), |_| 1);
+    let timer = pool.take_due_timers(now)[0];
+    pool.fire_timer(timer, create_state(2), 1, now);
     assert_eq!(pool.get_transaction_count(), 1);
 }
 
@@ -275,8 +281,8 @@ fn a_transaction_that_allows_no_gap_is_not_pooled_behind_one() {
 #[test]
 fn calls_that_wait_for_one_rollup_leave_the_ledger_pool_to_others() {
     let limits = PoolLimits { capacity_bytes: 3 * FORCED_CHAIN_DIVISOR * FOOTPRINT, ..create_pool().limits };
-    let mut pool = Mempool::new(limits, Arc::default());
-    let insert = |pool: &mut Mempool, sender_index, nonce, forced_chain: Option<u64>| {
+    let mut pool = Pool::new(limits, Arc::default());
+    let insert = |pool: &mut Pool, sender_index, nonce, forced_chain: Option<u64>| {
         let candidate =
             Candidate { forced_chain: forced_chain.map(ChainId), ..create_other_candidate(sender_index, nonce) };
         pool.insert(candidate, Instant::default())
@@ -299,13 +305,7 @@ fn calls_that_wait_for_one_rollup_leave_the_ledger_pool_to_others() {
 }
 
 /// Inserts a transaction whose one byte is `10 * sender + nonce`.
-fn insert_from(
-    pool: &mut Mempool,
-    sender: u8,
-    nonce: u8,
-    priority_fee: u128,
-    now: Instant,
-) -> Result<(), AdmissionError> {
+fn insert_from(pool: &mut Pool, sender: u8, nonce: u8, priority_fee: u128, now: Instant) -> Result<(), AdmissionError> {
     let (mut candidate, id) = (create_candidate(nonce.into(), 1, 0), 10 * sender + nonce);
     let transaction = Arc::get_mut(&mut candidate.transaction).unwrap();
     (transaction.sender, transaction.raw, transaction.hash) =
@@ -355,7 +355,7 @@ fn f27_refusals_open_no_gap_below_an_admitted_nonce() {
 
 #[test]
 fn one_sender_leaves_half_of_the_pool_to_others() {
-    let mut pool = Mempool::new(PoolLimits { capacity_bytes: 4 << 20, ..create_pool().limits }, Arc::default());
+    let mut pool = Pool::new(PoolLimits { capacity_bytes: 4 << 20, ..create_pool().limits }, Arc::default());
     let mut insert_large = |nonce| {
         let mut candidate = create_candidate(nonce, 0, 0);
         Arc::get_mut(&mut candidate.transaction).unwrap().raw = vec![0; 600_000].into();
@@ -379,7 +379,7 @@ fn flood_of_new_wallets_alternates_with_a_sender_of_another_cohort() {
     assert_eq!(take_nonces(&mut pool), [10, 91, 20, 92, 30]);
 }
 
-fn set_base_fee(pool: &mut Mempool, min_base_fee: u64) {
+fn set_base_fee(pool: &mut Pool, min_base_fee: u64) {
     pool.set_price(Price { parameters: FeeParameters { min_base_fee, ..FeeParameters::default() }, backlog_ms: 0 });
 }
 
@@ -393,7 +393,7 @@ fn create_priced_candidate(sender_index: u8, nonce: u64, fee_cap: u128, priority
     candidate
 }
 
-fn insert_priced(pool: &mut Mempool, sender_index: u8, nonce: u64, fees: (u128, u128)) -> Result<(), AdmissionError> {
+fn insert_priced(pool: &mut Pool, sender_index: u8, nonce: u64, fees: (u128, u128)) -> Result<(), AdmissionError> {
     pool.insert(create_priced_candidate(sender_index, nonce, fees.0, fees.1), Instant::default())
 }
 
@@ -473,7 +473,7 @@ fn a_resubmitted_transaction_cannot_be_replaced() {
     let mut pool = create_pool();
     insert_priced(&mut pool, 1, 0, (900, 100)).unwrap();
     assert_eq!(take_nonces(&mut pool), [10]);
-    pool.resubmit_all(Instant::default(), |_| Account { balance: Amount::MAX, ..create_state(0) });
+    resubmit_all(&mut pool, Account { balance: Amount::MAX, ..create_state(0) });
     let refusal = Err(AdmissionError::NonceInUse { sender: Address::with_last_byte(1), nonce: 0 });
     assert_eq!(insert_priced(&mut pool, 1, 0, (900, 200)), refusal);
 }
@@ -576,7 +576,7 @@ fn a_halt_does_not_count_toward_the_timeout_of_a_forced_call() {
 fn forced_call_is_sent_only_if_the_state_after_its_lower_nonces_can_pay() {
     let (mut pool, now) = (create_pool(), Instant::default());
     pool.limits.capacity_bytes *= FORCED_CHAIN_DIVISOR;
-    let insert_call = |pool: &mut Mempool, nonce, state_nonce| {
+    let insert_call = |pool: &mut Pool, nonce, state_nonce| {
         pool.insert(Candidate { forced_chain: Some(2.into()), ..create_candidate(nonce, 10, state_nonce) }, now)
             .unwrap()
     };

@@ -3,7 +3,7 @@
 //! The node submits a *filler*: a transaction that every block skips. That needs no rule or message of its own
 //! (`journal/bugs/WRONG-27-last-event.md`).
 
-use std::sync::{Arc, OnceLock};
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use interlane_execution::{UnsignedTransaction, Wallet};
@@ -13,9 +13,7 @@ use interlane_wire::base::PostLedgerTransactions;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
 use parking_lot::Mutex;
 
-use crate::ChainHandle;
-use crate::forwarding::list_submission_targets;
-use crate::node::Node;
+use crate::ChainPool;
 
 /// The least time between a node's fillers for one chain.
 const MIN_INTERVAL: Duration = Duration::from_secs(2);
@@ -48,31 +46,29 @@ impl Fillers {
     }
 }
 
-/// See [`ChainHandle::request_empty_block`].
-pub(crate) fn submit_filler(node: &Arc<Node>, handle: &ChainHandle) {
-    let has_input = {
-        let progress = handle.tracker().read_progress();
-        progress.inputs().get_tip().number > progress.get_finalized_number()
-    };
-    let is_frozen = node.context.get_registry().rules.find_freeze(handle.id()).is_some();
-    if has_input || is_frozen || handle.check_ready().is_err() || handle.pool().lock().has_released() {
-        return;
-    }
-    let (fillers, network) = (&handle.services().fillers, node.context.network.clone());
-    let Some(send_count) = fillers.record_send(node.context.runtime.now()) else { return };
-    let raw = fillers.get_transaction(handle.id()).clone();
-    if handle.index() == ChainIndex::LEDGER {
-        return network.broadcast(node.context.base_client.validators(), &PostLedgerTransactions(vec![raw]));
-    }
-    let request = SubmitTransactions(vec![(handle.id(), vec![AdmittedTransaction { raw, signer_hint: None }])]);
-    let targets = list_submission_targets(node, handle);
-    node.context.runtime.spawn(async move {
-        // The first target changes with each send, because one can accept a filler and drop it.
-        for index in send_count..send_count + targets.len() {
-            let answer = network.call(targets[index % targets.len()], &request, CALL_TIMEOUT).await;
-            if answer.is_ok_and(|refusals| refusals.is_empty()) {
-                return;
-            }
+impl ChainPool {
+    /// Asks for a block without transactions, unless the chain has one on its way or has just been asked.
+    pub fn request_empty_block(&self) {
+        let is_frozen = self.context.source.get_registry().rules.find_freeze(self.id).is_some();
+        if self.source.has_unfinalized_input() || is_frozen || self.source.check_ready().is_err() || self.has_released()
+        {
+            return;
         }
-    });
+        let Some(send_count) = self.fillers.record_send(self.context.runtime.now()) else { return };
+        let (raw, network) = (self.fillers.get_transaction(self.id).clone(), self.context.network.clone());
+        if self.index == ChainIndex::LEDGER {
+            return network.broadcast(&self.context.source.list_validators(), &PostLedgerTransactions(vec![raw]));
+        }
+        let request = SubmitTransactions(vec![(self.id, vec![AdmittedTransaction { raw, signer_hint: None }])]);
+        let targets = self.list_submission_targets();
+        self.context.runtime.spawn(async move {
+            // The first target changes with each send, because one can accept a filler and drop it.
+            for index in send_count..send_count + targets.len() {
+                let answer = network.call(targets[index % targets.len()], &request, CALL_TIMEOUT).await;
+                if answer.is_ok_and(|refusals| refusals.is_empty()) {
+                    return;
+                }
+            }
+        });
+    }
 }
