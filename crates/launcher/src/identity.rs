@@ -17,7 +17,7 @@ const IDENTITY_MANIFEST: &str = "identity.v1";
 /// Follows the network in the manifest. Earlier releases then refuse the directory, where they would take the newer
 /// formats for damage and set them aside.
 const FORMAT_SUFFIX: &str = " with data of format 3, which only a later release opens";
-/// Takes the position of [`FORMAT_SUFFIX`] in the directories of commits 6a83835 and 639ee01.
+/// Takes the position of [`FORMAT_SUFFIX`] in the directories of commit 639ee01.
 const PREVIOUS_FORMAT_SUFFIX: &str = " with data that only a later release opens";
 const REMEDY: &str = "set data_directory to this node's own directory, or to an empty one";
 

@@ -52,7 +52,7 @@ impl Services {
             return std::future::pending().await;
         }
         let services = wait_if_repairable(health, Self::start_role(setup).await).await?;
-        disk::start_store_scan(runtime.clone());
+        interlane_runtime::start_store_scan(runtime);
         Ok(monitored_services.get_or_init(|| services).clone())
     }
 

@@ -175,7 +175,7 @@ async fn a_node_outlasts_a_full_disk_during_the_start_of_its_rpc_server() {
     let node = find_node(&client, Role::Operator);
     stop_node(node, node.pid).await;
     // The next write of the manifest fails for lack of space, and removes the link.
-    let path = node.data_dir.join("rpc/transactions/segments.v1.manifest");
+    let path = node.data_dir.join("rpc/transactions/segments.v2.manifest");
     fs::write(&path, "damaged").unwrap();
     let link_path = path.with_added_extension("partial");
     std::os::unix::fs::symlink("/dev/full", &link_path).unwrap();

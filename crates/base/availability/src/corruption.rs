@@ -8,7 +8,8 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
-use interlane_runtime::{ScanSchedule, SegmentScan};
+use interlane_runtime::{Scan, SegmentScan};
+use interlane_wire::Refusal;
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
@@ -46,44 +47,61 @@ impl StorageNode {
     }
 }
 
-pub(crate) async fn scan_batches(node: Arc<StorageNode>) {
-    let interval = Duration::from_millis(node.config.scan_interval_ms);
-    let mut scan = SegmentScan::new(node.runtime(), &node.batches.log, "batches", interval);
+/// Starts the scans of the batches and of the snapshots' chunks.
+pub(crate) fn start_scans(node: &Arc<StorageNode>) {
+    let (runtime, interval) = (node.runtime(), Duration::from_millis(node.config.scan_interval_ms));
+    runtime.spawn(scan_batches(node.clone(), SegmentScan::new(runtime, &node.batches.log, "batches", interval)));
+    runtime.spawn(scan_chunks(node.clone(), Scan::new(runtime, "snapshots", interval.max(MIN_CHUNK_SCAN_INTERVAL))));
+}
+
+async fn scan_batches(node: Arc<StorageNode>, mut scan: SegmentScan) {
     loop {
         let segment = scan.find_corrupt_segment().await;
-        let read_batches = node.access_disk(move |node| {
-            for digest in node.batches.list_digests(segment)? {
-                node.batches.read_batch(digest, || node.report_corruption(Corruption::Batch(digest)))?;
-            }
-            Ok(())
-        });
-        if let Err(error) = read_batches.await {
+        if let Err(error) = report_corrupt_batches(&node, segment).await {
             warn!(segment, %error, "cannot list the batches of a corrupt segment");
         }
     }
 }
 
-pub(crate) async fn scan_chunks(node: Arc<StorageNode>) {
-    let interval = Duration::from_millis(node.config.scan_interval_ms).max(MIN_CHUNK_SCAN_INTERVAL);
-    let mut schedule = ScanSchedule::new(node.runtime(), interval);
+async fn report_corrupt_batches(node: &Arc<StorageNode>, segment: u32) -> Result<(), Refusal> {
+    let digests = node.access_disk(move |node| node.batches.list_digests(segment)).await?;
+    for digests in digests.chunks(MAX_PENDING_CORRUPTIONS / 2).map(<[_]>::to_vec) {
+        // The next pass, which would repeat a dropped report, can be days away.
+        while node.corruptions.lock().len() > MAX_PENDING_CORRUPTIONS / 2 {
+            node.runtime().sleep(CHECK_INTERVAL).await;
+        }
+        let read_batch = |node: &StorageNode, digest| {
+            node.batches.read_batch(digest, || node.report_corruption(Corruption::Batch(digest))).map(drop)
+        };
+        node.access_disk(move |node| digests.into_iter().try_for_each(|digest| read_batch(node, digest))).await?;
+    }
+    Ok(())
+}
+
+/// The cursor of `scan` is the chunk that was read last.
+async fn scan_chunks(node: Arc<StorageNode>, mut scan: Scan<(ChainId, Hash)>) {
     // The genesis does not list an added rollup.
     while node.require_registry().is_err() {
         node.runtime().sleep(POLL_INTERVAL).await;
     }
     loop {
-        let pace = schedule.wait_for_pass().await;
-        let chains = Vec::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
-        for chain in chains {
+        let cursor = scan.wait_for_step().await;
+        let chains = BTreeSet::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
+        let find_next_chunk = |&chain: &ChainId| {
             let descriptors = node.snapshots.list_descriptors(chain).into_iter();
-            for hash in BTreeSet::from_iter(descriptors.flat_map(|descriptor| descriptor.value.chunk_hashes)) {
-                let corruption = Corruption::Chunk(chain, hash);
-                let read_chunk = move |node: &StorageNode| {
-                    node.snapshots.read_chunk(chain, hash, || node.report_corruption(corruption))
-                };
-                let chunk = node.access_disk(read_chunk).await.ok().flatten();
-                pace.wait_after_read(node.runtime(), chunk.map_or(0, |chunk| chunk.len())).await;
-            }
-        }
+            let chunks = descriptors.flat_map(|descriptor| descriptor.value.chunk_hashes).map(|hash| (chain, hash));
+            chunks.filter(|&chunk| Some(chunk) > cursor).min()
+        };
+        let first_chain = cursor.map_or(UNKNOWN_CHAIN, |(chain, _)| chain);
+        let Some((chain, hash)) = chains.range(first_chain..).find_map(find_next_chunk) else {
+            scan.record_step(0, None);
+            continue;
+        };
+        let read_chunk = move |node: &StorageNode| {
+            node.snapshots.read_chunk(chain, hash, || node.report_corruption(Corruption::Chunk(chain, hash)))
+        };
+        let chunk = node.access_disk(read_chunk).await.ok().flatten();
+        scan.record_step(chunk.map_or(0, |chunk| chunk.len()), Some((chain, hash)));
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Config {
     pub rollup_retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
-    /// Pause between two scans of all batches and snapshots for corruption.
+    /// Pause after each pass of the scans of all batches and snapshots for corruption.
     pub scan_interval_ms: u64,
 }
 
@@ -98,8 +98,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(gap::track_pruning_nodes(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
     runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
-    runtime.spawn(corruption::scan_batches(node.clone()));
-    runtime.spawn(corruption::scan_chunks(node.clone()));
+    corruption::start_scans(&node);
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));
     Ok(Handle(node))

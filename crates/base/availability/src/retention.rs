@@ -111,8 +111,7 @@ fn prune_segments(node: &StorageNode, finalized_height: Height) -> io::Result<()
     let is_obsolete = |(chain, &last_height): (&ChainId, &Height)| {
         rebuild_heights.get(chain).is_some_and(|&height| last_height <= height.min(retained_height))
     };
-    for summary in node.batches.iter_summaries() {
-        let summary = summary?;
+    for summary in node.batches.list_pruning_candidates(retained_height)? {
         if summary.last_heights.iter().all(is_obsolete) {
             node.batches.remove_segment(summary.segment)?;
             metrics::counter!("interlane_storage_pruned_segments_total").increment(1);

@@ -5,6 +5,7 @@
 //! blocks again, so nothing above that snapshot is ever read after a crash.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
@@ -15,10 +16,12 @@ use interlane_runtime::{Keyspace, RecordLocation, Runtime, SCAN_INTERVAL, Segmen
 use interlane_settlement::Settlement;
 use interlane_wire::base::{CertifiedHeader, SnapshotInfo};
 
-use crate::chain::CommittedBlock;
+use crate::chain::{CommittedBlock, SNAPSHOT_INTERVAL};
 
 const FORMAT_VERSION: u8 = 1;
 const SEGMENT_SIZE_BYTES: u32 = 16 << 20;
+/// Bounds one step of pruning, for which new blocks and the log wait.
+const MAX_PRUNED_BLOCKS: u64 = 4096;
 
 /// Height to [`BlockIndex`].
 const BLOCK_PREFIX: u8 = b'b';
@@ -46,7 +49,7 @@ impl From<&CommittedBlock> for HeaderRecord {
 type BlockIndex = (HeaderRecord, RecordLocation);
 type SnapshotIndex = (SnapshotInfo, RecordLocation);
 
-/// Holds a snapshot, the consecutive finalized blocks after it, and their snapshots. Without retention, it also holds
+/// Holds a snapshot, the consecutive finalized blocks after it, and their snapshots. Until they are pruned, it also holds
 /// the blocks from before an imported snapshot. Every method blocks on the disk.
 pub(crate) struct Archive {
     store: Store,
@@ -55,10 +58,16 @@ pub(crate) struct Archive {
     /// The height of the oldest snapshot.
     pruned_height: AtomicU64,
     archived_height: AtomicU64,
+    /// No block precedes it. Searching from there skips the tombstones of the pruned ones.
+    first_block_height: AtomicU64,
 }
 
 fn create_key(prefix: u8, height: Height) -> Vec<u8> {
     [&[prefix][..], &height.to_be_bytes()].concat()
+}
+
+fn create_block_keys(heights: RangeInclusive<Height>) -> RangeInclusive<Vec<u8>> {
+    create_key(BLOCK_PREFIX, *heights.start())..=create_key(BLOCK_PREFIX, *heights.end())
 }
 
 fn create_registry_key(hash: Hash) -> Vec<u8> {
@@ -85,7 +94,8 @@ impl Archive {
         let newest = scan_snapshots(&keyspace).next_back().transpose()?.map(|(_, location)| location);
         let segments = SegmentLog::open(runtime.open_directory("base")?, SEGMENT_SIZE_BYTES, newest)?;
         runtime.spawn(SegmentScan::new(runtime, &segments, "base", SCAN_INTERVAL).report_corrupt_segments());
-        let archive = Self { store, keyspace, segments, pruned_height: 0.into(), archived_height: 0.into() };
+        let (pruned_height, archived_height, first_block_height) = Default::default();
+        let archive = Self { store, keyspace, segments, pruned_height, archived_height, first_block_height };
         let (Some(oldest), Some(newest)) = (archive.scan_snapshots().next(), newest) else {
             archive.commit_snapshot(WriteBatch::new(), genesis)?;
             return Ok((archive, genesis.clone()));
@@ -123,30 +133,41 @@ impl Archive {
         Ok(())
     }
 
-    /// Continues from `settlement`, a snapshot from other validators. It deletes the earlier blocks unless `keeps_blocks`.
-    pub fn import_snapshot(
-        &self,
-        settlement: &Settlement,
-        log_floor: &CertifiedHeader,
-        keeps_blocks: bool,
-    ) -> io::Result<()> {
+    /// Continues from `settlement`, a snapshot from other validators. The earlier blocks stay until they are pruned.
+    pub fn import_snapshot(&self, settlement: &Settlement, log_floor: &CertifiedHeader) -> io::Result<()> {
         let height = settlement.head().height;
         // A block above the archived height is a remnant of a crash, and its record may have been overwritten.
-        let first_removed_height = if keeps_blocks { height.min(self.get_archived_height() + 1) } else { 0 };
-        let mut batch = self.prepare_removal(first_removed_height, height)?;
+        let remnant_heights = height.min(self.get_archived_height() + 1)..=height;
+        self.store.remove_range(&self.keyspace, create_block_keys(remnant_heights))?;
+        let mut batch = self.prepare_snapshot_removal(height)?;
         batch.insert(&self.keyspace, LOG_FLOOR_KEY, encode_value(log_floor));
         self.commit_snapshot(batch, settlement)?;
         self.archived_height.store(height, Ordering::SeqCst);
-        if keeps_blocks { Ok(()) } else { self.prune_below(height).map(drop) }
+        Ok(())
     }
 
-    /// Deletes what precedes the snapshot at `height`, and returns that snapshot.
-    pub fn prune_below(&self, height: Height) -> io::Result<SnapshotInfo> {
-        let (info, location): SnapshotIndex = self.read_value(&create_key(SNAPSHOT_PREFIX, height))?;
-        self.store.commit(self.prepare_removal(0, height)?)?;
+    /// Takes one bounded step in deleting what precedes the snapshot at `height`. Returns the oldest snapshot after that
+    /// step, and whether it was the last one.
+    pub fn prune_below(&self, height: Height) -> io::Result<(SnapshotInfo, bool)> {
+        // The blocks from before an imported snapshot, and those of an interrupted step, precede the oldest snapshot.
+        let first_height = self.find_first_block()?.map_or(Height::MAX, |(record, _)| record.header.height);
+        let last_height =
+            height.min(first_height.saturating_add(MAX_PRUNED_BLOCKS) / SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL);
+
+        let snapshot_height = last_height.max(self.get_pruned_height());
+        let (info, location): SnapshotIndex = self.read_value(&create_key(SNAPSHOT_PREFIX, snapshot_height))?;
+        self.store.commit(self.prepare_snapshot_removal(snapshot_height)?)?;
+        self.store.remove_range(&self.keyspace, create_block_keys(first_height.min(last_height)..=last_height))?;
         self.store.sync()?;
-        self.segments.remove_segments_below(location.segment)?;
-        Ok(info)
+        self.first_block_height.store(last_height, Ordering::SeqCst);
+        let first_location = self.find_first_block()?.map_or(location, |(_, block)| block.min(location));
+        self.segments.remove_segments_below(first_location.segment)?;
+        Ok((info, last_height == height))
+    }
+
+    fn find_first_block(&self) -> io::Result<Option<BlockIndex>> {
+        let keys = create_block_keys(self.first_block_height.load(Ordering::SeqCst)..=Height::MAX);
+        self.keyspace.scan_range(keys).next().map(|entry| decode_value(&entry?.1)).transpose()
     }
 
     pub fn contains_block(&self, height: Height) -> io::Result<bool> {
@@ -212,15 +233,15 @@ impl Archive {
         self.store.sync()
     }
 
-    /// Stops serving the blocks up to `height`, and returns the removal of the earlier snapshots and of those blocks
-    /// from `first_height` on.
-    fn prepare_removal(&self, first_height: Height, height: Height) -> io::Result<WriteBatch> {
+    /// Makes `height` the pruned height, and returns the removal of the earlier snapshots.
+    fn prepare_snapshot_removal(&self, height: Height) -> io::Result<WriteBatch> {
+        let first_height = self.first_block_height.load(Ordering::SeqCst).min(height);
         self.pruned_height.store(height, Ordering::SeqCst);
         let mut batch = WriteBatch::new();
-        for (prefix, start, end) in [(BLOCK_PREFIX, first_height, height + 1), (SNAPSHOT_PREFIX, 0, height)] {
-            for entry in self.keyspace.scan_range(create_key(prefix, start)..create_key(prefix, end)) {
-                batch.remove(&self.keyspace, entry?.0);
-            }
+        for entry in
+            self.keyspace.scan_range(create_key(SNAPSHOT_PREFIX, first_height)..create_key(SNAPSHOT_PREFIX, height))
+        {
+            batch.remove(&self.keyspace, entry?.0);
         }
         Ok(batch)
     }
@@ -237,5 +258,60 @@ impl Archive {
     fn read_value<T: BorshDeserialize>(&self, key: &[u8]) -> io::Result<T> {
         let missing = || io::Error::new(io::ErrorKind::NotFound, format!("the base archive has no key {key:02x?}"));
         decode_value(&self.keyspace.get(key)?.ok_or_else(missing)?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interlane_runtime::simulation::Simulation;
+    use interlane_settlement::testing::TestNetwork;
+
+    use super::*;
+
+    /// Writes the rows of blocks and snapshots at `heights`, which all have one record.
+    fn write_rows(archive: &Archive, heights: RangeInclusive<Height>) {
+        let (location, mut batch) = (archive.append_record(b"record").unwrap(), WriteBatch::new());
+        archive.segments.close_segment().unwrap();
+        for height in heights {
+            let record =
+                HeaderRecord { header: Header { height, ..Header::default() }, hash: Hash::ZERO, certificate: None };
+            batch.insert(&archive.keyspace, create_key(BLOCK_PREFIX, height), encode_value(&(record, location)));
+            if height.is_multiple_of(SNAPSHOT_INTERVAL) {
+                let info = SnapshotInfo { height, log_index: height, hash: Hash::ZERO };
+                batch.insert(&archive.keyspace, create_key(SNAPSHOT_PREFIX, height), encode_value(&(info, location)));
+            }
+        }
+        archive.store.commit(batch).unwrap();
+    }
+
+    #[test]
+    fn a_long_history_is_pruned_in_bounded_steps_also_across_the_gap_of_an_import() {
+        Simulation::run(1, async |simulation| {
+            let genesis = Settlement::from_genesis(&TestNetwork::new(1).genesis).unwrap();
+            let (archive, _) = Archive::open(&simulation.start_process("node"), &genesis).unwrap();
+            let (import_height, height) = (200 * SNAPSHOT_INTERVAL, 280 * SNAPSHOT_INTERVAL);
+            write_rows(&archive, 1..=20_000);
+            write_rows(&archive, import_height..=height + 10);
+            archive.store.commit(archive.prepare_snapshot_removal(import_height).unwrap()).unwrap();
+
+            for step_count in 1.. {
+                simulation.take_disk_usage("node");
+                let (oldest_snapshot, is_finished) = archive.prune_below(height).unwrap();
+                let usage = simulation.take_disk_usage("node");
+                assert!(
+                    usage.operation_count < MAX_PRUNED_BLOCKS + 100 && usage.max_commit_length <= 1024,
+                    "{usage:?}"
+                );
+                assert_eq!(archive.scan_snapshots().next().unwrap().unwrap().0, oldest_snapshot);
+                archive.read_record(archive.find_first_block().unwrap().unwrap().1).unwrap();
+                assert!(step_count <= 11);
+                if is_finished {
+                    break;
+                }
+            }
+            assert_eq!(archive.get_pruned_height(), height);
+            assert_eq!(archive.keyspace.scan_prefix([BLOCK_PREFIX]).count(), 10);
+            assert_eq!(archive.segments.list_segments(), [1, 2]);
+        });
     }
 }

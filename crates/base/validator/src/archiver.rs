@@ -18,8 +18,12 @@ const RETRY_DELAY: Duration = Duration::from_secs(1);
 
 pub(crate) enum ArchiveWrite {
     Append(Arc<CommittedBlock>),
-    /// Deletes what precedes the snapshot at this height, from the log too.
-    Prune(Height),
+    /// Takes one step in deleting what precedes the snapshot at `height`, from the log too.
+    Prune {
+        height: Height,
+        /// Receives whether that was the last step.
+        completion: mpsc::Sender<bool>,
+    },
     Import {
         snapshot: Box<(Settlement, CertifiedHeader)>,
         completion: Arc<Notify>,
@@ -46,10 +50,14 @@ fn perform_write(validator: &Validator, write: &ArchiveWrite) -> io::Result<()> 
     let archive = &validator.archive;
     match write {
         ArchiveWrite::Append(block) => archive.append_block(block)?,
-        ArchiveWrite::Prune(height) if *height <= archive.get_pruned_height() => {}
-        ArchiveWrite::Prune(height) => validator.log.prune_below(archive.prune_below(*height)?.log_index),
+        ArchiveWrite::Prune { height, completion } => {
+            // Blocks that precede the oldest snapshot serve no replay.
+            let (oldest_snapshot, is_finished) = archive.prune_below(archive.get_pruned_height().max(*height))?;
+            validator.log.prune_below(oldest_snapshot.log_index);
+            completion.try_send(is_finished).ok();
+        }
         ArchiveWrite::Import { snapshot, completion } => {
-            archive.import_snapshot(&snapshot.0, &snapshot.1, validator.config.retention_ms.is_none())?;
+            archive.import_snapshot(&snapshot.0, &snapshot.1)?;
             completion.notify_one();
         }
     }

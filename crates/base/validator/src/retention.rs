@@ -2,14 +2,19 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use interlane_availability::{count_replayable_blocks, fetch_rebuild_height};
 use interlane_primitives::{ChainIndex, Height, Registry};
 use interlane_settlement::Settlement;
+use tokio::sync::mpsc;
 
 use crate::archiver::ArchiveWrite;
 use crate::chain::SNAPSHOT_INTERVAL;
 use crate::validator::Validator;
+
+/// Leaves the disk to new blocks while a long history is pruned.
+const STEP_DELAY: Duration = Duration::from_millis(200);
 
 /// Prunes the blocks that no replay of the last `retention_ms` needs, and that no chain needs to be rebuilt.
 pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u64) {
@@ -29,7 +34,14 @@ pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u
         let replay_height = ledger_height.min(archived_height.saturating_sub(replayable_count));
         let height = (validator.fetch_prunable_height(&registry, replay_height).await)
             .min(archived_height.saturating_sub(min_retained_count));
-        validator.archive_writes.send(ArchiveWrite::Prune(height - height % SNAPSHOT_INTERVAL)).await.ok();
+        let (height, (completion, mut results)) = (height - height % SNAPSHOT_INTERVAL, mpsc::channel(1));
+        loop {
+            validator.archive_writes.send(ArchiveWrite::Prune { height, completion: completion.clone() }).await.ok();
+            if results.recv().await != Some(false) {
+                break;
+            }
+            validator.runtime().sleep(STEP_DELAY).await;
+        }
     }
 }
 

@@ -7,5 +7,5 @@
 mod monitor;
 mod rebuild;
 
-pub(crate) use monitor::{start_monitor, start_store_scan};
+pub(crate) use monitor::start_monitor;
 pub(crate) use rebuild::{RebuildStage, prepare_data_directory};

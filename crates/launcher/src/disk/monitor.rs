@@ -9,10 +9,7 @@ use futures::future::join_all;
 use interlane_consensus::{LOG_DIRECTORY, has_unpruned_log};
 use interlane_primitives::get_fault_tolerance;
 use interlane_rpc_types::Role;
-use interlane_runtime::{
-    Damage, Directory, ExitRequest, ResourceError, Runtime, SCAN_INTERVAL, STORE_DIRECTORY, ScanPace, ScanSchedule,
-    scan_store,
-};
+use interlane_runtime::{Damage, Directory, ExitRequest, ResourceError, Runtime, STORE_DIRECTORY, scan_store};
 use interlane_wire::log::HasIntactLog;
 use parking_lot::Mutex;
 use rand::RngCore;
@@ -67,16 +64,6 @@ pub(crate) fn start_monitor(
     }
     runtime.spawn(monitor.run_checks());
     services
-}
-
-/// Starts the scan of the store, which the services have opened.
-pub(crate) fn start_store_scan(runtime: Runtime) {
-    let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
-    runtime.clone().spawn(async move {
-        loop {
-            scan_store(&runtime, schedule.wait_for_pass().await).await.ok();
-        }
-    });
 }
 
 impl Monitor {
@@ -173,7 +160,7 @@ impl Monitor {
         }
         if fatal_write_error.is_some() && resource_error.is_none() && health.get_damage().is_none() {
             // A compaction that cannot read a table would fail again after each restart.
-            scan_store(&self.runtime, ScanPace::Unlimited).await.ok();
+            scan_store(&self.runtime).await.ok();
         }
         if let Some(damage) = health.get_damage() {
             self.schedule_rebuild(damage).await?;

@@ -123,6 +123,13 @@ impl Directory {
         self.location.join(name).run_operation(Access::Read, |path| self.file_system.contains_entry(path))
     }
 
+    /// Returns the length of the file `name`, or `None` if it does not exist.
+    pub fn find_file_length(&self, name: &str) -> io::Result<Option<u64>> {
+        allow_missing(
+            self.location.join(name).run_operation(Access::Read, |path| self.file_system.get_file_length(path)),
+        )
+    }
+
     /// Returns the contents of the file `name`, or `None` if it does not exist.
     pub fn read_file(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
         allow_missing(self.location.join(name).run_operation(Access::Read, |path| self.file_system.read_file(path)))
@@ -158,6 +165,12 @@ impl Directory {
     /// Replaces the manifest `name` atomically and durably.
     pub fn write_manifest(&self, name: &str, manifest: &impl BorshSerialize) -> io::Result<()> {
         self.write_file(&format!("{name}{MANIFEST_SUFFIX}"), &encode_with_checksum(manifest))
+    }
+
+    /// Removes the manifest `name` durably, if it exists.
+    pub fn remove_manifest(&self, name: &str) -> io::Result<()> {
+        let file_name = format!("{name}{MANIFEST_SUFFIX}");
+        if self.contains_entry(&file_name)? { self.remove_file(&file_name) } else { Ok(()) }
     }
 
     /// Removes the file `name` durably, if it exists.

@@ -16,6 +16,7 @@ pub(crate) trait FileSystem: Send + Sync {
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     fn list_files(&self, path: &Path) -> io::Result<Vec<String>>;
     fn contains_entry(&self, path: &Path) -> io::Result<bool>;
+    fn get_file_length(&self, path: &Path) -> io::Result<u64>;
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>>;
     fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()>;
     fn remove_file(&self, path: &Path) -> io::Result<()>;
@@ -64,6 +65,10 @@ impl FileSystem for OsFileSystem {
 
     fn contains_entry(&self, path: &Path) -> io::Result<bool> {
         path.try_exists()
+    }
+
+    fn get_file_length(&self, path: &Path) -> io::Result<u64> {
+        Ok(fs::metadata(path)?.len())
     }
 
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {

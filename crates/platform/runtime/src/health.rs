@@ -44,7 +44,7 @@ struct State {
     resource_error_count: u64,
     /// A write failed in a way that only reopening the files can undo.
     fatal_write_error: Option<String>,
-    /// Each scan holds a clone during its first pass.
+    /// Each scan holds a clone during its start check.
     start_scan_token: Arc<()>,
 }
 
@@ -125,11 +125,11 @@ impl DiskHealth {
         self.0.lock().start_scan_token.clone()
     }
 
-    /// Succeeds if every scan has ended its first pass. Call it before the checks that those scans' finds fail.
+    /// Succeeds if every scan has ended its start check. Call it before the checks that those scans' finds fail.
     pub fn check_start_scans(&self) -> Result<(), String> {
         match Arc::strong_count(&self.0.lock().start_scan_token) - 1 {
             0 => Ok(()),
-            count => Err(format!("the node is verifying its stored data, with {count} scans left")),
+            count => Err(format!("the node is verifying its newest data, with {count} scans left")),
         }
     }
 

@@ -1,6 +1,5 @@
 //! Adds the blocks and outbox entries that a snapshot skipped or that pruning deleted.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 
@@ -111,7 +110,7 @@ impl ChainHistory {
         let appends = blocks.iter().flat_map(|skipped| &skipped.outbox);
         self.0.outbox.insert_skipped_appends(appends, timestamp_ms)?;
         let (storage, earliest) = (&self.0.storage, self.get_earliest_number());
-        let (tables, segments) = (&storage.tables, BTreeSet::from_iter(storage.log.list_segments()));
+        let tables = &storage.tables;
         let (mut batch, mut postings, mut last_record) = (WriteBatch::new(), Vec::new(), None);
         for SkippedBlock { block, commitment, .. } in blocks {
             if block.header.number >= earliest || block.header.timestamp_ms < min_timestamp_ms {
@@ -120,7 +119,10 @@ impl ChainHistory {
             let key = build_block_key(self.chain_id(), block.header.number);
             let known: Option<HeaderRow> = read_value(&tables.headers, key)?;
             // Pruning leaves the row of a chain's newest block, and rows from before a snapshot.
-            if known.and_then(|(_, location)| location).is_some_and(|location| segments.contains(&location.segment)) {
+            if known
+                .and_then(|(_, location)| location)
+                .is_some_and(|location| storage.log.contains_segment(location.segment))
+            {
                 continue;
             }
             let location = storage.log.append(&encode_receipts(&block.receipts))?;

@@ -67,7 +67,7 @@ impl BlockRange {
         let (tables, mut range) = (&storage.tables, Self::read(&storage.tables, chain)?);
         if let Some(number) = HashedReceipts::read_number(tables, chain)?.filter(|&number| number >= range.earliest)
             && let Some(location) = read_record_location(tables, chain, number)?
-            && !storage.log.list_segments().contains(&location.segment)
+            && !storage.log.contains_segment(location.segment)
         {
             range.earliest = number + 1;
             let mut batch = WriteBatch::new();

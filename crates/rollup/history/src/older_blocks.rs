@@ -1,6 +1,5 @@
 //! Copies, from peers, the blocks that a snapshot skipped. On a pruned network, no replay restores them.
 
-use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -52,10 +51,10 @@ impl ChainHistory {
         let storage = &self.0.storage;
         loop {
             let (_guard, previous) = (self.lock_writes(), self.get_earliest_number());
-            let (segments, mut earliest) = (BTreeSet::from_iter(storage.log.list_segments()), previous);
+            let mut earliest = previous;
             for number in (1..previous).rev().take(MAX_STEP_BLOCKS) {
                 match read_record_location(&storage.tables, self.chain_id(), number)? {
-                    Some(location) if segments.contains(&location.segment) => earliest = number,
+                    Some(location) if storage.log.contains_segment(location.segment) => earliest = number,
                     _ => break,
                 }
             }

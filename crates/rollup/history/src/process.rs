@@ -6,9 +6,7 @@ use std::sync::{Arc, Weak};
 
 use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{ChainId, Hash, NetworkId};
-use interlane_runtime::{
-    Directory, RecordLocation, Runtime, SCAN_INTERVAL, ScanSchedule, SegmentLog, SegmentScan, WriteBatch,
-};
+use interlane_runtime::{Directory, RecordLocation, Runtime, SCAN_INTERVAL, Scan, SegmentLog, SegmentScan, WriteBatch};
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter, sync::Cache};
 use rand::Rng;
@@ -18,7 +16,7 @@ use crate::ChainHistory;
 use crate::block_codec::{encode_receipts, estimate_memory_bytes};
 use crate::chain::UnsyncedData;
 use crate::error::Result;
-use crate::index::{Index, Posting};
+use crate::index::{Index, Posting, ScanCursor};
 use crate::tables::{Metadata, Tables, encode_value, read_value};
 
 const SEGMENT_SIZE_BYTES: u32 = 32 << 20;
@@ -49,6 +47,8 @@ pub(crate) struct Storage {
     pub unsynced_item_count: AtomicUsize,
     /// Held by syncs, imports and pruning.
     pub write_lock: Mutex<()>,
+    /// The segment at which the rotating sweep of [`History::prune_blocks`] continues.
+    pub prune_cursor: Mutex<u32>,
 }
 
 /// The history of every chain of one process. Methods that return a `Result` block on the disk.
@@ -89,11 +89,16 @@ impl History {
             block_cache: create_block_cache(),
             unsynced_item_count: AtomicUsize::new(0),
             write_lock: Mutex::new(()),
+            prune_cursor: Mutex::new(0),
         });
         let (compaction_requests, receiver) = mpsc::channel(1);
         runtime.spawn(run_compaction(runtime.clone(), Arc::downgrade(&storage), receiver));
         runtime.spawn(SegmentScan::new(runtime, &storage.log, "history", SCAN_INTERVAL).report_corrupt_segments());
-        runtime.spawn(scan_index(runtime.clone(), Arc::downgrade(&storage)));
+        runtime.spawn(scan_index(
+            runtime.clone(),
+            Arc::downgrade(&storage),
+            Scan::new(runtime, "index", SCAN_INTERVAL),
+        ));
         Ok(Self { storage, chains: Arc::default(), compaction_requests })
     }
 
@@ -175,20 +180,18 @@ impl Storage {
 
 async fn run_compaction(runtime: Runtime, storage: Weak<Storage>, mut requests: mpsc::Receiver<()>) {
     while let Some(storage) = requests.recv().await.and_then(|()| storage.upgrade()) {
-        let compact_index = move || storage.index.compact(storage.log.list_segments().first().copied().unwrap_or(0));
+        let compact_index = move || storage.index.compact(storage.log.get_first_segment());
         if let Err(error) = runtime.run_blocking(compact_index).await {
             tracing::warn!(%error, "index compaction failed; the next sync retries it");
         }
     }
 }
 
-async fn scan_index(runtime: Runtime, storage: Weak<Storage>) {
-    let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
+async fn scan_index(runtime: Runtime, storage: Weak<Storage>, mut scan: Scan<ScanCursor>) {
     loop {
-        let pace = schedule.wait_for_pass().await;
-        let Some(scan) = storage.upgrade().map(|storage| storage.index.scan_runs(runtime.clone(), pace)) else {
-            return;
-        };
-        scan.await;
+        let cursor = scan.wait_for_step().await;
+        let Some(storage) = storage.upgrade() else { return };
+        let (byte_count, next_cursor) = runtime.run_blocking(move || storage.index.verify_step(cursor)).await;
+        scan.record_step(byte_count, next_cursor);
     }
 }

@@ -13,6 +13,9 @@ use crate::error::Result;
 use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value, read_value};
 use crate::{HashedReceipts, History};
 
+/// Bounds the work of one sweep that finds nothing to delete.
+const SWEEP_SEGMENT_COUNT: usize = 256;
+
 /// The newest block that one chain has in one segment.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SegmentUse {
@@ -82,16 +85,33 @@ impl History {
     }
 
     /// Deletes the segments whose blocks are all older than `before_timestamp_ms`. Outbox queues are not affected.
+    ///
+    /// In a long history, a segment that follows newer ones is found only by a later call.
     pub fn prune_blocks(&self, before_timestamp_ms: u64) -> Result<()> {
-        let mut segments = self.storage.log.list_segments();
-        segments.pop();
-        // Copied blocks are older than those of earlier segments.
-        for segment in segments {
-            if self.prune_segment(segment, before_timestamp_ms)? {
+        // Copied blocks are older than those of earlier segments, so a second sweep rotates through all segments.
+        let next_segment = self.prune_segments_from(0, before_timestamp_ms)?;
+        let mut cursor = self.storage.prune_cursor.lock();
+        *cursor = match next_segment {
+            Some(segment) => self.prune_segments_from(segment.max(*cursor), before_timestamp_ms)?.unwrap_or(0),
+            None => 0,
+        };
+        Ok(())
+    }
+
+    /// Prunes from `first_segment` on until it has kept [`SWEEP_SEGMENT_COUNT`]. Returns the next segment, if there is one.
+    fn prune_segments_from(&self, first_segment: u32, before_timestamp_ms: u64) -> Result<Option<u32>> {
+        let (last_segment, mut kept_count) = (self.storage.log.get_last_segment(), 0);
+        for segment in self.storage.log.iter_segments_from(first_segment).take_while(|&segment| segment < last_segment)
+        {
+            if kept_count == SWEEP_SEGMENT_COUNT {
+                return Ok(Some(segment));
+            } else if self.prune_segment(segment, before_timestamp_ms)? {
                 self.request_compaction();
+            } else {
+                kept_count += 1;
             }
         }
-        Ok(())
+        Ok(None)
     }
 
     /// Returns whether `segment` was old enough to delete.
@@ -100,12 +120,13 @@ impl History {
         let tables = &self.storage.tables;
         let rows = tables.metadata.scan_prefix(Metadata::Segment.build_key(&codec::encode(&segment)));
         let uses = rows.map(|row| decode_value(&row?.1)).collect::<Result<Vec<SegmentUse>>>()?;
+        if uses.iter().any(|newest| newest.timestamp_ms >= before_timestamp_ms) {
+            return Ok(false);
+        }
         let chains = self.chains.lock().clone();
         // After a failed sync, a segment can hold records that no row refers to yet.
         let mut unsynced = chains.values().filter_map(|chain| chain.collect_unsynced()).flat_map(|data| data.blocks);
-        if uses.iter().any(|newest| newest.timestamp_ms >= before_timestamp_ms)
-            || unsynced.any(|recent| recent.location.get().is_some_and(|location| location.segment == segment))
-        {
+        if unsynced.any(|recent| recent.location.get().is_some_and(|location| location.segment == segment)) {
             return Ok(false);
         }
         for newest in uses {
@@ -121,16 +142,16 @@ impl History {
             let first_number = if newest.number < range.earliest { 0 } else { range.earliest - 1 };
             let keys =
                 build_block_key(chain, first_number)..build_block_key(chain, range.latest.min(newest.number + 1));
-            for row in tables.headers.scan_range(keys) {
-                batch.remove(&tables.headers, row?.0);
-            }
             range.earliest = range.earliest.max(newest.number + 1);
             range.write(tables, chain, &mut batch);
-            batch.remove(&tables.metadata, newest.build_key());
             tables.store.commit(batch)?;
             if let Some(history) = chains.get(&chain) {
                 history.set_earliest_number(range.earliest);
             }
+            tables.store.remove_range(&tables.headers, keys)?;
+            let mut batch = WriteBatch::new();
+            batch.remove(&tables.metadata, newest.build_key());
+            tables.store.commit(batch)?;
         }
         tables.store.sync()?;
         self.storage.log.remove_segment(segment)?;

@@ -115,7 +115,7 @@ fn a_member_fetches_what_its_index_lists_beyond_the_end_of_a_segment() {
             let open_directory = || simulation.start_process("base-0").open_directory("batches").unwrap();
             group.order_batch(&create_batch(0)).await;
             let directory = open_directory();
-            let old_files = ["0000000000.v1.segment", "segments.v1.manifest"]
+            let old_files = ["0000000000.v1.segment", "segments.v2.manifest"]
                 .map(|name| (name, directory.read_file(name).unwrap().unwrap()));
             group.restart_member(0).await;
             for seed in 1..3 {

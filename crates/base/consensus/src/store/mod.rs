@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use commonware_codec::EncodeSize;
-use interlane_runtime::{Directory, Runtime, SCAN_INTERVAL, ScanSchedule};
+use interlane_runtime::{Directory, Runtime, SCAN_INTERVAL, Scan};
 use parking_lot::Mutex;
 
 pub(crate) use self::archive::{Archive, ArchivedValue};
@@ -179,18 +179,17 @@ impl EntryStore {
         self.verify_values(&mut required_range.rev(), START_CHECK_BYTES);
     }
 
-    /// Reads every entry and certificate again and again, which finds the damaged ones.
-    pub async fn scan_values(self: Arc<Self>, runtime: Runtime) {
-        let mut schedule = ScanSchedule::new(&runtime, SCAN_INTERVAL);
-        loop {
-            let pace = schedule.wait_for_pass().await;
-            let mut indexes = self.get_required_range();
-            while !indexes.is_empty() {
-                let store = self.clone();
-                let verify_step = move || (store.verify_values(&mut indexes, SCAN_STEP_BYTES), indexes);
-                let (byte_count, remaining_indexes) = runtime.run_blocking(verify_step).await;
-                indexes = remaining_indexes;
-                pace.wait_after_read(&runtime, byte_count).await;
+    /// Reads every entry and certificate again and again, from the newest to the oldest, which finds the damaged ones.
+    pub fn scan_values(self: Arc<Self>, runtime: Runtime) -> impl Future<Output = ()> {
+        let mut scan = Scan::new(&runtime, "log", SCAN_INTERVAL);
+        async move {
+            loop {
+                let (cursor, store) = (scan.wait_for_step().await, self.clone());
+                let (first_index, last_index) = self.get_required_range().into_inner();
+                let mut indexes = (first_index..=last_index.min(cursor.unwrap_or(u64::MAX))).rev();
+                let verify_step = move || (store.verify_values(&mut indexes, SCAN_STEP_BYTES), indexes.next());
+                let (byte_count, next_index) = runtime.run_blocking(verify_step).await;
+                scan.record_step(byte_count, next_index);
             }
         }
     }

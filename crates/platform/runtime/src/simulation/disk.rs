@@ -66,6 +66,20 @@ pub struct DiskImage {
     unsynced_versions: Vec<Keyspaces>,
     is_full: bool,
     is_store_damaged: bool,
+    usage: DiskUsage,
+}
+
+/// The work that a simulated disk has done.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct DiskUsage {
+    /// Accesses of files, listed file names, and entries that iterators have read from the store.
+    pub operation_count: u64,
+    /// From files.
+    pub read_bytes: u64,
+    /// To files.
+    pub written_bytes: u64,
+    /// The writes of the largest commit to the store.
+    pub max_commit_length: usize,
 }
 
 /// A change to a synced file. Offsets wrap around at the file's length.
@@ -151,6 +165,10 @@ impl Disk {
         *current = restored;
     }
 
+    pub fn take_usage(&self) -> DiskUsage {
+        std::mem::take(&mut self.0.lock().usage)
+    }
+
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
     }
@@ -227,6 +245,7 @@ impl Disk {
     pub fn commit(&self, batch: WriteBatch) -> io::Result<()> {
         self.check_free_space(Path::new(DATA_DIRECTORY))?;
         let image = &mut *self.0.lock();
+        image.usage.max_commit_length = image.usage.max_commit_length.max(batch.len());
         for (keyspace, writes) in batch.writes {
             let entries = image.keyspaces.entry(keyspace.name().to_owned()).or_default();
             for (key, value) in writes {
@@ -260,11 +279,14 @@ impl Disk {
             .take_while(|(key, _)| RangeBounds::<[u8]>::contains(&bounds, &key[..]))
             .map(|(key, value)| Ok((key.clone(), value.clone())))
             .collect();
-        Box::new(entries.into_iter())
+        let disk = self.clone();
+        Box::new(entries.into_iter().inspect(move |_| disk.0.lock().usage.operation_count += 1))
     }
 
     fn update_file<T>(&self, path: &Path, update: impl FnOnce(&mut FileState) -> T) -> io::Result<T> {
-        self.0.lock().files.get_mut(path).map(update).ok_or_else(|| io::ErrorKind::NotFound.into())
+        let mut image = self.0.lock();
+        image.usage.operation_count += 1;
+        image.files.get_mut(path).map(update).ok_or_else(|| io::ErrorKind::NotFound.into())
     }
 }
 
@@ -275,24 +297,34 @@ impl FileSystem for Disk {
     }
 
     fn list_files(&self, directory: &Path) -> io::Result<Vec<String>> {
-        let image = self.0.lock();
+        let mut image = self.0.lock();
         let paths = image.files.keys().filter(|path| path.parent() == Some(directory));
-        Ok(paths.filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned())).collect())
+        let names = Vec::from_iter(paths.filter_map(|path| Some(path.file_name()?.to_string_lossy().into_owned())));
+        image.usage.operation_count += names.len() as u64;
+        Ok(names)
     }
 
     fn contains_entry(&self, path: &Path) -> io::Result<bool> {
-        let image = self.0.lock();
+        let mut image = self.0.lock();
+        image.usage.operation_count += 1;
         Ok(image.files.contains_key(path) || image.directories.contains(path))
     }
 
+    fn get_file_length(&self, path: &Path) -> io::Result<u64> {
+        self.update_file(path, |file| file.contents.len() as u64)
+    }
+
     fn read_file(&self, path: &Path) -> io::Result<Vec<u8>> {
-        self.update_file(path, |file| file.read_range(0..file.contents.len()).map(Vec::from))?
+        let contents = self.update_file(path, |file| file.read_range(0..file.contents.len()).map(Vec::from))?;
+        contents.inspect(|contents| self.0.lock().usage.read_bytes += contents.len() as u64)
     }
 
     fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         self.check_free_space(path)?;
         let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), ..FileState::default() };
-        self.0.lock().files.insert(path.to_owned(), file);
+        let mut image = self.0.lock();
+        image.usage.written_bytes += contents.len() as u64;
+        image.files.insert(path.to_owned(), file);
         Ok(())
     }
 
@@ -341,12 +373,14 @@ impl File for SimulatedFile {
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let range = offset as usize..offset as usize + length;
+        self.disk.0.lock().usage.read_bytes += length as u64;
         self.disk.update_file(&self.path, |file| file.read_range(range).map(Bytes::copy_from_slice))?
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.disk.check_free_space(&self.path)?;
         let (start, end) = (offset as usize, offset as usize + bytes.len());
+        self.disk.0.lock().usage.written_bytes += bytes.len() as u64;
         self.disk.update_file(&self.path, |file| {
             file.prepare_change(start, end);
             file.contents.resize(end.max(file.contents.len()), 0);

@@ -26,7 +26,7 @@ use std::{
 
 use commonware_runtime::{Handle, Runner, deterministic};
 pub(crate) use disk::Disk;
-pub use disk::{DiskImage, FileDamage};
+pub use disk::{DiskImage, DiskUsage, FileDamage};
 pub use link::{LinkConfig, PipeReader, PipeWriter};
 use parking_lot::Mutex;
 pub(crate) use process::Process;
@@ -177,6 +177,11 @@ impl Simulation {
     /// While `is_full` is set, writes to the data directory of `host` fail with `StorageFull`.
     pub fn set_disk_full(&self, host: &str, is_full: bool) {
         self.update_host(host, |state| state.disk.set_full(is_full));
+    }
+
+    /// Returns the work that the disk of `host` has done since the previous call.
+    pub fn take_disk_usage(&self, host: &str) -> DiskUsage {
+        self.update_host(host, |state| state.disk.take_usage())
     }
 
     /// Returns the paths of the files of `host`, which start with `data/` or `key/`. The store is the file `data/store`.

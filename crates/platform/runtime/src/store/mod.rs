@@ -6,6 +6,7 @@
 
 mod errors;
 mod integrity;
+mod journals;
 
 use std::{
     io,
@@ -21,6 +22,7 @@ use parking_lot::Mutex;
 use self::{
     errors::ErrorReporter,
     integrity::{CommitRecord, OpenError},
+    journals::{JournalMarker, MARKER_KEY},
 };
 #[cfg(feature = "simulation")]
 use crate::simulation::Disk;
@@ -43,6 +45,9 @@ const MAX_JOURNAL_SIZE_BYTES: u64 = 128 << 20;
 /// block on its own full queue (`journal/decisions/retention.md`).
 const BACKGROUND_THREAD_COUNT: usize = 4;
 
+/// Other writers wait for each commit.
+const MAX_REMOVALS_PER_COMMIT: usize = 1024;
+
 /// Keys and values in ascending key order; use `rev()` for descending order. It reads from one consistent snapshot.
 pub type Entries = Box<dyn DoubleEndedIterator<Item = io::Result<(Bytes, Bytes)>> + Send>;
 
@@ -60,6 +65,7 @@ pub(crate) enum Backend<T> {
 pub(crate) struct Database {
     engine: fjall::Database,
     record: CommitRecord,
+    journal_marker: JournalMarker,
     errors: ErrorReporter,
     commit_lock: Mutex<()>,
     snapshot: Mutex<Arc<fjall::Snapshot>>,
@@ -82,7 +88,8 @@ impl Database {
         let engine = open_engine(path)?;
         let record = CommitRecord::open(&engine, path)?;
         let snapshot = Mutex::new(Arc::new(engine.snapshot()));
-        Ok(Self { engine, record, errors: errors.clone(), commit_lock: Mutex::default(), snapshot })
+        let (journal_marker, commit_lock) = Default::default();
+        Ok(Self { engine, record, journal_marker, errors: errors.clone(), commit_lock, snapshot })
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -209,11 +216,26 @@ impl Store {
                         }
                     }
                 }
-                database.publish_writes(|| database.record.commit_batch(fjall_batch))
+                database.publish_writes(|| {
+                    database.journal_marker.add_markers(&database.engine, &mut fjall_batch)?;
+                    database.record.commit_batch(fjall_batch)
+                })
             }
             #[cfg(feature = "simulation")]
             Backend::Simulated(disk) => disk.commit(batch),
         }
+    }
+
+    /// Removes the keys of `keyspace` in `range`, in ascending order and in commits of a bounded size, without a sync.
+    pub fn remove_range<K: AsRef<[u8]>>(&self, keyspace: &Keyspace, range: impl RangeBounds<K>) -> io::Result<()> {
+        let mut batch = WriteBatch::new();
+        for entry in keyspace.scan_range(range) {
+            batch.remove(keyspace, entry?.0);
+            if batch.len() == MAX_REMOVALS_PER_COMMIT {
+                self.commit(std::mem::take(&mut batch))?;
+            }
+        }
+        self.commit(batch)
     }
 
     /// Makes every committed batch durable.
@@ -229,7 +251,7 @@ impl Store {
     }
 }
 
-/// One ordered map of a [`Store`]. Keys have 1 to 65,535 bytes.
+/// One ordered map of a [`Store`]. Keys have 1 to 65,535 bytes, and do not start with 256 bytes of 0xff.
 #[derive(Clone)]
 pub struct Keyspace(Arc<(String, Backend<FjallKeyspace>)>);
 
@@ -271,6 +293,8 @@ impl Keyspace {
                     }
                     .map_err(convert_error)?;
                 }
+                // Otherwise a compaction can drop all of these writes, and a start would replay the older ones.
+                ingestion.write(MARKER_KEY, []).map_err(convert_error)?;
                 database.publish_writes(|| {
                     database.engine.persist(fjall::PersistMode::SyncData)?;
                     ingestion.finish()
@@ -296,6 +320,8 @@ impl Keyspace {
         match &self.0.1 {
             Backend::Fjall((database, keyspace)) => {
                 let errors = database.errors.clone();
+                let bounds =
+                    if bounds.1 == Bound::Unbounded { (bounds.0, Bound::Excluded(MARKER_KEY)) } else { bounds };
                 Box::new(database.get_snapshot().range::<&[u8], _>(keyspace, bounds).map(move |entry| {
                     let (key, value) = entry.into_inner().map_err(|error| errors.report_read_error(error))?;
                     Ok((Bytes::copy_from_slice(&key), Bytes::copy_from_slice(&value)))

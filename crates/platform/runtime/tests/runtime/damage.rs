@@ -11,7 +11,7 @@ use std::{
 };
 
 use interlane_runtime::{
-    RecordLocation, Runtime, RuntimeConfig, ScanPace, SegmentLog, SegmentScan, Store, WriteBatch, scan_store,
+    RecordLocation, Runtime, RuntimeConfig, SegmentLog, SegmentScan, Store, WriteBatch, scan_store,
     simulation::{FileDamage, Simulation},
 };
 use metrics::{Counter, Gauge, Histogram, Key, KeyName, Metadata, SharedString, Unit};
@@ -109,7 +109,7 @@ async fn a_scan_reports_a_corrupt_table_that_nobody_reads() {
     let runtime = Runtime::new(config).unwrap();
     runtime.open_store().unwrap();
     assert_eq!(runtime.disk_health().get_damage(), None);
-    scan_store(&runtime, ScanPace::Unlimited).await.unwrap_err();
+    scan_store(&runtime).await.unwrap_err();
     assert_eq!(runtime.disk_health().get_damage().unwrap().path, path);
 }
 
@@ -231,10 +231,10 @@ fn an_unreadable_sector_loses_only_its_own_records() {
 fn an_unreadable_manifest_is_rewritten() {
     Simulation::run(1, async |simulation| {
         fill_log(&open_log(&simulation.start_process("node")));
-        simulation.damage_file("node", "data/log/segments.v1.manifest", &FileDamage::FailReads { offset: 0 });
+        simulation.damage_file("node", "data/log/segments.v2.manifest", &FileDamage::FailReads { offset: 0 });
         let runtime = simulation.start_process("node");
         assert_eq!(open_log(&runtime).list_segments(), [1, 2, 3]);
-        assert!(runtime.open_directory("log").unwrap().read_file("segments.v1.manifest").unwrap().is_some());
+        assert!(runtime.open_directory("log").unwrap().read_file("segments.v2.manifest").unwrap().is_some());
         assert_eq!(runtime.disk_health().get_damage(), None);
     });
 }

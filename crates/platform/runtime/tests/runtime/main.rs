@@ -1,5 +1,6 @@
 //! The real and the simulated runtime behave alike, and simulated faults lose what real ones lose.
 
+mod age;
 mod damage;
 
 use std::{

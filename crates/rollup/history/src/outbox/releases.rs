@@ -148,19 +148,28 @@ impl ChainHistory {
 
     /// Deletes the nodes that are older than `before_timestamp_ms` and prove no retained entry.
     pub fn prune_release_log(&self, before_timestamp_ms: u64) -> Result<()> {
+        while self.prune_oldest_release_nodes(before_timestamp_ms)? {}
+        Ok(())
+    }
+
+    /// Returns whether more nodes may be old enough.
+    fn prune_oldest_release_nodes(&self, before_timestamp_ms: u64) -> Result<bool> {
+        /// Bounds the batch, and the time for which a sync can be kept waiting.
+        const MAX_STEP_NODES: u64 = 1 << 18;
         let _guard = self.lock_writes();
         let (outbox, log) = (&self.0.outbox, QueueId::for_release_log(self.chain_id()));
-        let Some(QueueRecord { indexes, .. }) = QueueRecord::read(&outbox.tables, log)? else { return Ok(()) };
+        let Some(QueueRecord { indexes, .. }) = QueueRecord::read(&outbox.tables, log)? else { return Ok(false) };
         let first_position = count_nodes(indexes.start);
         let mut end_position = first_position;
         for row in outbox.scan_node_rows(log, first_position) {
             match row? {
+                _ if end_position - first_position >= MAX_STEP_NODES => break,
                 row if row.timestamp_ms < before_timestamp_ms => end_position = row.get_end(),
                 _ => break,
             }
         }
         if end_position - first_position < MIN_PRUNED_NODES {
-            return Ok(());
+            return Ok(false);
         }
         let new_start = locate_node(end_position).0;
         let kept_positions = list_path_positions(new_start, &self.list_retained_releases(new_start)?);
@@ -185,7 +194,7 @@ impl ChainHistory {
         QueueRecord { queue: log, indexes: new_start..indexes.end }.write(&outbox.tables, &mut batch);
         outbox.tables.store.commit(batch)?;
         outbox.queues.write().entry(log).or_default().indexes.start = new_start;
-        Ok(())
+        Ok(end_position - first_position >= MAX_STEP_NODES)
     }
 
     /// Returns, in increasing order, the indexes below `end` of the releases of all retained entries.

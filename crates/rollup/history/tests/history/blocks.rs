@@ -126,6 +126,31 @@ fn pruning_bounds_files_and_keeps_unconsumed_messages() {
     });
 }
 
+#[test]
+fn pruning_reads_a_bounded_number_of_segments_and_finds_an_old_one_behind_newer_ones() {
+    Simulation::run(1, |simulation| async move {
+        let runtime = simulation.start_process("node");
+        let history = History::open_with_segment_size(&runtime, NETWORK_ID, 1).unwrap();
+        for (chain_id, timestamp_ms, block_count) in [(5, 2000, 2000), (6, 1000, 1), (7, 2000, 1)] {
+            let genesis = BlockHeader { chain: ChainId(chain_id), timestamp_ms, ..BlockHeader::default() };
+            let chain = history.open_chain(genesis, Hash::ZERO).unwrap();
+            for number in 1..=block_count {
+                let header = BlockHeader { number, ..genesis };
+                let block = ChainBlock { header, hash: Hash::ZERO, receipts: Vec::new(), skipped: Vec::new() };
+                chain.append(block.into(), &[], None).unwrap();
+                history.sync().unwrap();
+            }
+        }
+        for _ in 0..8 {
+            simulation.take_disk_usage("node");
+            history.prune_blocks(1500).unwrap();
+            let usage = simulation.take_disk_usage("node");
+            assert!(usage.operation_count < 600, "{usage:?}");
+        }
+        assert_eq!(count_files(&runtime, "blocks"), 2001);
+    });
+}
+
 /// Prunes the only block of a chain, after a restart and before that chain is opened.
 fn prune_idle_chain(simulation: &Simulation) -> TestChain {
     let (history, chain) = open_history(&simulation.start_process("node"));

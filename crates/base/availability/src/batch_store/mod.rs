@@ -4,16 +4,22 @@
 //! again after a restart. A full segment's index moves to the key-value store, so neither memory nor restart time grows
 //! with history.
 
+mod pruning;
+mod recovery;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, NodeId, codec};
-use interlane_runtime::{Keyspace, RecordLocation, Runtime, SegmentLog, Store, WriteBatch};
+use interlane_runtime::{Keyspace, RecordLocation, SegmentLog, Store, WriteBatch};
 use interlane_wire::storage::{BatchList, ListedBatch};
 use parking_lot::Mutex;
 use tracing::warn;
 
+use self::pruning::PruningCursor;
 use crate::corruption::count_corrupt_read;
 use crate::retention::Progress;
 
@@ -23,6 +29,13 @@ const LOCATION_PREFIX: &[u8] = b"l";
 const SUMMARY_PREFIX: &[u8] = b"s";
 /// Precedes the number of a segment with a summary. The value is the end of its last indexed record.
 const LENGTH_PREFIX: &[u8] = b"e";
+/// Precedes the highest last height in a summary, and its segment. The value is empty.
+const HEIGHT_PREFIX: &[u8] = b"z";
+/// Precedes the number of a segment whose summary has been removed, and that a start must index if it still exists.
+const UNINDEXED_PREFIX: &[u8] = b"x";
+/// Present once every segment below the newest summary has a summary with its length and height, or is marked as
+/// unindexed. Earlier releases lack it.
+const IS_INDEXED_KEY: &[u8] = b"i";
 const PROGRESS_KEY: &[u8] = b"p";
 /// Holds [`Progress::uncommitted`].
 const UNCOMMITTED_KEY: &[u8] = b"u";
@@ -61,6 +74,15 @@ pub(crate) struct SegmentSummary {
     pub last_heights: BTreeMap<ChainId, Height>,
 }
 
+impl SegmentSummary {
+    fn get_position(&self) -> HeightPosition {
+        (self.last_heights.values().copied().max().unwrap_or(0), self.segment)
+    }
+}
+
+/// A key under [`HEIGHT_PREFIX`].
+type HeightPosition = (Height, u32);
+
 #[derive(Clone, Default)]
 struct SegmentIndex {
     last_heights: BTreeMap<ChainId, Height>,
@@ -75,93 +97,20 @@ pub(crate) struct BatchStore {
     recent: Mutex<BTreeMap<u32, SegmentIndex>>,
     /// The location of the newest synced record.
     tail: Mutex<Option<RecordLocation>>,
+    pruning_cursor: Mutex<PruningCursor>,
 }
 
 impl BatchStore {
-    /// Opens the store. If synced batches are lost, it resets the progress, so that repair fetches them again.
-    pub fn open(runtime: &Runtime, segment_size_bytes: u32) -> io::Result<Self> {
-        let store = runtime.open_store()?;
-        let keyspace = store.open_keyspace("batches")?;
-        let tail = keyspace.get(TAIL_KEY)?.map(|tail| decode_stored(&tail)).transpose()?;
-        let directory = runtime.open_directory("batches")?.without_damage_reports();
-        let log = SegmentLog::open(directory, segment_size_bytes, tail)?;
-        let batches = Self { log, keyspace, store, recent: Mutex::default(), tail: Mutex::default() };
-
-        let mut damaged_segments = BTreeSet::from_iter(batches.log.damaged_segments().iter().copied());
-        damaged_segments.extend(batches.list_incomplete_segments()?);
-        if !damaged_segments.is_empty() {
-            batches.reset_progress()?;
-            damaged_segments.iter().try_for_each(|&segment| batches.remove_index(segment))?;
-            batches.store.sync()?;
-            batches.log.accept_damage()?;
-        }
-        for segment in batches.log.list_segments() {
-            if batches.keyspace.get(create_summary_key(segment))?.is_none() {
-                batches.index_segment(segment)?;
-            }
-        }
-        Ok(batches)
-    }
-
-    /// Returns the segments whose stored index is newer than their file, as in a file-by-file copy of a running node.
-    fn list_incomplete_segments(&self) -> io::Result<Vec<u32>> {
-        let (mut lengths, mut derived_lengths) = (BTreeMap::<u32, u64>::new(), BTreeMap::new());
-        for summary in self.iter_summaries() {
-            let segment = summary?.segment;
-            match self.keyspace.get(create_length_key(segment))? {
-                Some(length) => lengths.insert(segment, decode_stored(&length)?),
-                None => derived_lengths.insert(segment, 0),
-            };
-        }
-        // Earlier releases stored no lengths.
-        if !derived_lengths.is_empty() {
-            for entry in self.keyspace.scan_prefix(LOCATION_PREFIX) {
-                let location: RecordLocation = decode_stored(&entry?.1)?;
-                derived_lengths.entry(location.segment).and_modify(|length| *length = location.get_end().max(*length));
-            }
-            for (segment, length) in derived_lengths {
-                self.write_value(&create_length_key(segment), &length)?;
-                lengths.insert(segment, length);
-            }
-        }
-        let (last_segment, mut incomplete) = (self.log.list_segments().pop(), Vec::new());
-        for (segment, length) in lengths {
-            // A segment gets its summary only once it has a successor.
-            if Some(segment) == last_segment
-                || !self.log.contains_segment(segment)
-                || self.log.get_segment_length(segment)? < length
-            {
-                incomplete.push(segment);
-            }
-        }
-        Ok(incomplete)
-    }
-
-    /// Indexes the intact records of `segment`, which has no summary.
-    fn index_segment(&self, segment: u32) -> io::Result<()> {
-        let (records, has_corrupt_records) = self.log.read_intact_records(segment)?;
-        if has_corrupt_records {
-            self.reset_progress()?;
-        }
-        for (location, payload) in records {
-            if let Some(record) = decode_record(&payload, has_corrupt_records)? {
-                self.index_record(location, &record);
-            }
-        }
-        // A segment without records gets a summary too, and is then pruned.
-        self.recent.lock().entry(segment).or_default();
-        // After a loss of the store, the indexes of all segments would not fit in memory.
-        self.flush_indexes()
-    }
-
-    fn remove_index(&self, segment: u32) -> io::Result<()> {
+    /// Returns the removal of the summary of `segment`, after which a start indexes that segment again.
+    fn prepare_summary_removal(&self, segment: u32) -> io::Result<WriteBatch> {
         let mut writes = WriteBatch::new();
+        if let Some(summary) = self.read_summary(segment)? {
+            writes.remove(&self.keyspace, create_height_key(summary.get_position()));
+        }
         writes.remove(&self.keyspace, create_summary_key(segment));
         writes.remove(&self.keyspace, create_length_key(segment));
-        for digest in self.list_digests(segment)? {
-            writes.remove(&self.keyspace, create_location_key(digest, segment));
-        }
-        self.store.commit(writes)
+        writes.insert(&self.keyspace, create_unindexed_key(segment), encode_stored(&segment));
+        Ok(writes)
     }
 
     fn reset_progress(&self) -> io::Result<()> {
@@ -175,9 +124,7 @@ impl BatchStore {
         let Some(RecordLocation { segment, .. }) = self.find_location(digest)? else { return Ok(()) };
         self.reset_progress()?;
         self.recent.lock().get_mut(&segment).map(|index| index.locations.remove(&digest));
-        let mut writes = WriteBatch::new();
-        writes.remove(&self.keyspace, create_location_key(digest, segment));
-        self.store.commit(writes)
+        self.remove_value(&create_location_key(digest, segment))
     }
 
     /// Stores `records` durably. There must be only one caller at a time.
@@ -208,8 +155,7 @@ impl BatchStore {
         if let Some(index) = self.recent.lock().get(&segment) {
             return Ok(reaches_height(&index.last_heights));
         }
-        let Some(summary) = self.keyspace.get(create_summary_key(segment))? else { return Ok(false) };
-        Ok(reaches_height(&decode_stored::<SegmentSummary>(&summary)?.last_heights))
+        Ok(self.read_summary(segment)?.is_some_and(|summary| reaches_height(&summary.last_heights)))
     }
 
     /// Returns the batch with `digest`. A corrupt copy counts as absent, and causes a call of `report_corruption`.
@@ -234,9 +180,8 @@ impl BatchStore {
         let mut segments = BTreeSet::from_iter(
             self.recent.lock().iter().filter(|(_, index)| is_listed(&index.last_heights)).map(|(&segment, _)| segment),
         );
-        for summary in self.iter_summaries() {
-            let SegmentSummary { segment, last_heights } = summary?;
-            segments.extend(is_listed(&last_heights).then_some(segment));
+        for position in self.iter_positions((min_height, 0)) {
+            segments.extend(Some(position?.1).filter(|&segment| self.log.contains_segment(segment)));
         }
         let (mut batches, mut byte_count) = (Vec::new(), 0);
         for segment in segments.into_iter().filter(|&segment| to_cursor(segment, u32::MAX) >= cursor) {
@@ -288,7 +233,8 @@ impl BatchStore {
     pub fn flush_indexes(&self) -> io::Result<()> {
         let full: Vec<_> =
             self.recent.lock().iter().rev().skip(1).map(|(&segment, index)| (segment, index.clone())).collect();
-        for (segment, SegmentIndex { last_heights, locations }) in full {
+        // A start finds the segments without a summary after the newest one that has one.
+        for (segment, SegmentIndex { last_heights, locations }) in full.into_iter().rev() {
             let length = locations.values().map(RecordLocation::get_end).max().unwrap_or(0);
             self.write_value(&create_length_key(segment), &length)?;
             for entries in Vec::from_iter(BTreeMap::from_iter(locations)).chunks(COMMIT_ENTRY_COUNT) {
@@ -298,32 +244,35 @@ impl BatchStore {
                 }
                 self.store.commit(writes)?;
             }
-            self.write_value(&create_summary_key(segment), &SegmentSummary { segment, last_heights })?;
+            let (summary, mut writes) = (SegmentSummary { segment, last_heights }, WriteBatch::new());
+            writes.insert(&self.keyspace, create_summary_key(segment), encode_stored(&summary));
+            writes.insert(&self.keyspace, create_height_key(summary.get_position()), []);
+            if self.keyspace.get(create_unindexed_key(segment))?.is_some() {
+                writes.remove(&self.keyspace, create_unindexed_key(segment));
+            }
+            self.store.commit(writes)?;
+            let mut cursor = self.pruning_cursor.lock();
+            cursor.first = cursor.first.min(summary.get_position());
             self.recent.lock().remove(&segment);
         }
         Ok(())
     }
 
-    pub fn iter_summaries(&self) -> impl Iterator<Item = io::Result<SegmentSummary>> {
-        self.keyspace.scan_prefix(SUMMARY_PREFIX).map(|entry| decode_stored(&entry?.1))
+    fn read_summary(&self, segment: u32) -> io::Result<Option<SegmentSummary>> {
+        self.keyspace.get(create_summary_key(segment))?.map(|summary| decode_stored(&summary)).transpose()
     }
 
-    /// Deletes a segment that has a summary. After a crash in between, the segment is indexed and deleted again.
-    pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
-        let mut writes = WriteBatch::new();
-        writes.remove(&self.keyspace, create_summary_key(segment));
-        writes.remove(&self.keyspace, create_length_key(segment));
-        // A corrupt segment must not stop all pruning. Its index entries stay, and lead to no record.
-        let records = self.log.read_segment(segment).inspect_err(|error| warn!(%error, "pruning a corrupt segment"));
-        for (_, payload) in records.unwrap_or_default() {
-            writes.remove(&self.keyspace, create_location_key(decode_stored::<BatchRecord>(&payload)?.digest, segment));
-            if writes.len() >= COMMIT_ENTRY_COUNT {
-                self.store.commit(std::mem::take(&mut writes))?;
-            }
-        }
-        self.store.commit(writes)?;
-        self.store.sync()?;
-        self.log.remove_segment(segment)
+    fn iter_summaries(&self, first_segment: u32) -> impl DoubleEndedIterator<Item = io::Result<SegmentSummary>> {
+        let entries = self.keyspace.scan_range(create_summary_key(first_segment)..=create_summary_key(u32::MAX));
+        entries.map(|entry| decode_stored(&entry?.1))
+    }
+
+    fn iter_positions(&self, first: HeightPosition) -> impl Iterator<Item = io::Result<HeightPosition>> {
+        let keys = create_height_key(first)..=create_height_key((Height::MAX, u32::MAX));
+        self.keyspace.scan_range(keys).map(move |entry| {
+            let (height, segment): ([u8; 8], [u8; 4]) = borsh::from_slice(&entry?.0[HEIGHT_PREFIX.len()..])?;
+            Ok((Height::from_be_bytes(height), u32::from_be_bytes(segment)))
+        })
     }
 
     pub fn read_progress(&self) -> io::Result<Progress> {
@@ -340,7 +289,7 @@ impl BatchStore {
             return Ok(());
         }
         if is_archive {
-            let has_pruned = self.log.list_segments().into_iter().zip(0..).any(|(segment, index)| segment != index);
+            let has_pruned = self.log.has_removed_segments();
             let pre_upgrade_height = if has_pruned { 0 } else { self.read_progress()?.pre_upgrade_height };
             self.write_progress(&Progress { pre_upgrade_height, ..Progress::default() })?;
         }
@@ -373,6 +322,12 @@ impl BatchStore {
         self.store.commit(writes)
     }
 
+    fn remove_value(&self, key: &[u8]) -> io::Result<()> {
+        let mut writes = WriteBatch::new();
+        writes.remove(&self.keyspace, key);
+        self.store.commit(writes)
+    }
+
     fn write_value(&self, key: &[u8], value: &impl BorshSerialize) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.insert(&self.keyspace, key, encode_stored(value));
@@ -395,6 +350,14 @@ fn create_location_key(digest: Hash, segment: u32) -> Vec<u8> {
 
 fn create_summary_key(segment: u32) -> Vec<u8> {
     [SUMMARY_PREFIX, &segment.to_be_bytes()].concat()
+}
+
+fn create_height_key((height, segment): HeightPosition) -> Vec<u8> {
+    [HEIGHT_PREFIX, &height.to_be_bytes(), &segment.to_be_bytes()].concat()
+}
+
+fn create_unindexed_key(segment: u32) -> Vec<u8> {
+    [UNINDEXED_PREFIX, &segment.to_be_bytes()].concat()
 }
 
 fn create_length_key(segment: u32) -> Vec<u8> {

@@ -1,13 +1,15 @@
 //! An append-only log of checksummed records, split into numbered segment files that are pruned by deletion.
 //!
-//! It suits bulk data that an LSM tree would rewrite several times. A record is its length (4 bytes, little-endian),
-//! the XXH3 checksum of its payload (8 bytes) and the payload. The format version is in the file name. A segment is
+//! It suits bulk data that an LSM tree would rewrite several times. The format version is in the file name. A segment is
 //! synced before its successor is created, so only the last one can have a torn tail, which `open` truncates.
 //! A manifest lists the segments and their synced lengths, which reveals a deleted or truncated one.
 //! Every method blocks on the disk.
 
+mod manifest;
+mod records;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     io,
     sync::{
         Arc,
@@ -15,41 +17,19 @@ use std::{
     },
 };
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use bytes::{Buf, Bytes};
+use bytes::Bytes;
 use parking_lot::Mutex;
-use xxhash_rust::xxh3::xxh3_64;
+use rangemap::RangeSet;
 
+pub use self::records::RecordLocation;
+use self::{
+    manifest::{Manifest, SEGMENTS_PER_PAGE, format_file_name},
+    records::{HEADER_LENGTH, encode_record, parse_records, read_sectors, split_record},
+};
 use crate::{Directory, File};
 
-const FILE_SUFFIX: &str = ".v1.segment";
-const MANIFEST_NAME: &str = "segments.v1";
-const HEADER_LENGTH: usize = 12;
-const SECTOR_LENGTH: usize = 4096;
 const MAX_OPEN_FILE_COUNT: usize = 64;
-/// Bounds the bytes that are hashed in search of the records after a corrupt one, as a multiple of the segment's length.
-const MAX_SEARCH_FACTOR: usize = 64;
-
-/// The length that each segment has at least.
-type Manifest = BTreeMap<u32, u64>;
-
-/// Identifies a record. Locations sort in append order.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct RecordLocation {
-    /// The segment's number.
-    pub segment: u32,
-    /// The offset of the record's header in the segment.
-    pub offset: u32,
-    /// The length of the payload.
-    pub length: u32,
-}
-
-impl RecordLocation {
-    /// Returns the offset after the record.
-    pub fn get_end(&self) -> u64 {
-        u64::from(self.offset) + HEADER_LENGTH as u64 + u64::from(self.length)
-    }
-}
+const MISSING_FILE: &str = "the file is missing";
 
 struct Tail {
     segment: u32,
@@ -57,9 +37,9 @@ struct Tail {
     length: u64,
 }
 
-#[derive(Default)]
 struct Segments {
-    numbers: BTreeSet<u32>,
+    /// Those of the manifest, without the ones that `open` found missing.
+    numbers: RangeSet<u32>,
     open_files: BTreeMap<u32, Arc<dyn File>>,
 }
 
@@ -80,94 +60,49 @@ struct Inner {
 #[derive(Clone)]
 pub struct SegmentLog(Arc<Inner>);
 
-fn format_file_name(segment: u32) -> String {
-    format!("{segment:010}{FILE_SUFFIX}")
-}
-
-/// Returns the first `length` bytes of `file`, with zeros for each unreadable sector, and the offset of the first one.
-fn read_sectors(file: &dyn File, length: u64) -> io::Result<(Bytes, Option<u64>)> {
-    let is_damage = |error: &io::Error| error.kind() == io::ErrorKind::InvalidData;
-    match file.read_at(0, length as usize) {
-        Err(error) if is_damage(&error) => {}
-        result => return Ok((result?, None)),
-    }
-    let (mut contents, mut unreadable_offset) = (vec![0; length as usize], None);
-    for (offset, sector) in (0..).step_by(SECTOR_LENGTH).zip(contents.chunks_mut(SECTOR_LENGTH)) {
-        match file.read_at(offset, sector.len()) {
-            Err(error) if is_damage(&error) => unreadable_offset = unreadable_offset.or(Some(offset)),
-            result => sector.copy_from_slice(&result?),
-        }
-    }
-    Ok((contents.into(), unreadable_offset))
-}
-
-/// Removes one intact record from the front of `bytes` and returns its payload.
-fn split_record(bytes: &mut Bytes) -> Option<Bytes> {
-    let mut header = bytes.get(..HEADER_LENGTH)?;
-    let (end, checksum) = (HEADER_LENGTH + header.get_u32_le() as usize, header.get_u64_le());
-    (xxh3_64(bytes.get(HEADER_LENGTH..end)?) == checksum).then(|| bytes.split_to(end).split_off(HEADER_LENGTH))
-}
-
-/// Returns the records of `segment`, whose contents are `bytes`, and the offset of the first corrupt one.
-fn parse_records(segment: u32, bytes: Bytes) -> (Vec<(RecordLocation, Bytes)>, Option<u32>) {
-    let (total_length, mut remainder) = (bytes.len(), bytes);
-    let (mut records, mut corrupt_offset, mut search_budget) = (Vec::new(), None, MAX_SEARCH_FACTOR * total_length);
-    while !remainder.is_empty() && search_budget > 0 {
-        let offset = (total_length - remainder.len()) as u32;
-        if let Some(payload) = split_record(&mut remainder) {
-            records.push((RecordLocation { segment, offset, length: payload.len() as u32 }, payload));
-            continue;
-        }
-        corrupt_offset.get_or_insert(offset);
-        let claimed_length = remainder.first_chunk().map_or(0, |&length| u32::from_le_bytes(length) as usize);
-        if claimed_length < remainder.len() {
-            search_budget = search_budget.saturating_sub(claimed_length);
-        }
-        remainder.advance(1);
-    }
-    (records, corrupt_offset)
-}
-
 impl SegmentLog {
+    /// [`Self::open`] checks the files of the segments whose numbers are within this distance of the last one.
+    pub const CHECKED_SEGMENT_COUNT: u32 = SEGMENTS_PER_PAGE;
+
     /// Opens or creates the log in `directory`. A new segment starts once the last one has `segment_size_bytes`.
     ///
     /// A corrupt record looks like a torn write, so nothing is truncated up to `last_synced`, the newest location that
     /// the caller has stored. The records after a corrupt one then survive, and no stored location is assigned again.
-    /// A missing or short segment, or a corrupt record in the last one, is reported as damage to `directory`.
+    /// A missing or short recent segment, or a corrupt record in the last one, is reported as damage to `directory`.
+    /// Reads and the scan report all other damage.
     pub fn open(
         directory: Directory,
         segment_size_bytes: u32,
         last_synced: Option<RecordLocation>,
     ) -> io::Result<Self> {
-        let mut numbers: BTreeSet<u32> =
-            directory.list_files()?.iter().filter_map(|name| name.strip_suffix(FILE_SUFFIX)?.parse().ok()).collect();
-        let stored_manifest: Option<Manifest> = directory.read_manifest(MANIFEST_NAME)?;
-        let mut expected = stored_manifest.clone().unwrap_or_default();
+        let mut manifest = Manifest::read(&directory, last_synced.map(|location| location.segment))?;
         // A segment with a successor may have been pruned, and otherwise has its whole length in the manifest.
-        if let Some(RecordLocation { segment, offset, length }) = last_synced
-            && expected.keys().chain(&numbers).all(|&number| number <= segment)
+        if let Some(location) = last_synced
+            && manifest.get_last_segment().is_none_or(|last| last <= location.segment)
         {
-            let synced_length = expected.entry(segment).or_default();
-            *synced_length = (*synced_length).max(u64::from(offset) + HEADER_LENGTH as u64 + u64::from(length));
+            let stored_length = manifest.read_length(location.segment)?.unwrap_or(0);
+            manifest.set_length(location.segment, stored_length.max(location.get_end()));
         }
-        let (mut manifest, mut damage) = (Manifest::new(), BTreeMap::new());
-        for &number in &numbers {
-            manifest.insert(number, directory.open_file(&format_file_name(number))?.get_length()?);
-        }
-        for (&number, &expected_length) in &expected {
-            match manifest.get(&number) {
-                None => damage.insert(number, "the file is missing".to_owned()),
-                Some(&length) if length < expected_length => {
-                    damage.insert(number, format!("expected at least {expected_length} bytes, actual {length}"))
+        let segment = manifest.get_last_segment().unwrap_or(0);
+        let synced_length = manifest.read_length(segment)?.unwrap_or(0);
+        let (mut numbers, mut damage) = (manifest.numbers.clone(), BTreeMap::new());
+        // A damaged segment keeps its length, so that the next start reports it again unless the caller accepts the loss.
+        for (&number, expected) in &mut manifest.recent_lengths {
+            let name = format_file_name(number);
+            match directory.find_file_length(&name)? {
+                None => {
+                    numbers.remove(number..number + 1);
+                    damage.insert(number, MISSING_FILE.to_owned());
                 }
-                Some(_) => None,
-            };
+                Some(actual) if actual < *expected => {
+                    damage.insert(number, format!("expected at least {expected} bytes, actual {actual}"));
+                }
+                Some(actual) => *expected = actual,
+            }
         }
-
-        let segment = numbers.last().max(expected.keys().last()).copied().unwrap_or(0);
-        numbers.insert(segment);
+        numbers.insert(segment..segment + 1);
+        manifest.set_length(segment, synced_length);
         let file = directory.open_file(&format_file_name(segment))?;
-        let synced_length = expected.get(&segment).copied().unwrap_or(0);
         if file.get_length()? < synced_length {
             file.set_length(synced_length)?;
         }
@@ -191,21 +126,19 @@ impl SegmentLog {
         }
         // Records that the previous process wrote without a sync become visible now, so they must be durable.
         file.sync()?;
-        manifest.insert(segment, synced_length);
         for (&number, cause) in &damage {
             let error = directory.report_damage(&format_file_name(number), cause);
             tracing::warn!(%error, "a segment has lost synced records");
-            // The next start must report it again, unless the caller accepts the loss.
-            manifest.extend(expected.get_key_value(&number));
         }
-        if stored_manifest.is_none_or(|stored| stored.keys().ne(manifest.keys())) {
-            directory.write_manifest(MANIFEST_NAME, &manifest)?;
+        if !manifest.is_stored {
+            manifest.update(&[])?;
         }
+        manifest.remove_obsolete_files()?;
         Ok(Self(Arc::new(Inner {
             directory,
             segment_size_bytes,
             tail: Mutex::new(Tail { segment, file, length }),
-            segments: Mutex::new(Segments { numbers, ..Segments::default() }),
+            segments: Mutex::new(Segments { numbers, open_files: BTreeMap::new() }),
             manifest: Mutex::new(manifest),
             damaged_segments: damage.into_keys().collect(),
             has_failed_sync: AtomicBool::new(false),
@@ -225,22 +158,7 @@ impl SegmentLog {
             let file = self.contains_segment(segment).then(|| self.open_segment(segment)).transpose()?;
             lengths.push((segment, file.map(|file| file.get_length()).transpose()?));
         }
-        self.update_manifest(&lengths)
-    }
-
-    /// Durably sets the length of each segment in `changes`, or removes it.
-    fn update_manifest(&self, changes: &[(u32, Option<u64>)]) -> io::Result<()> {
-        let mut manifest = self.0.manifest.lock();
-        let mut updated = manifest.clone();
-        for &(segment, length) in changes {
-            match length {
-                Some(length) => updated.insert(segment, length),
-                None => updated.remove(&segment),
-            };
-        }
-        self.0.directory.write_manifest(MANIFEST_NAME, &updated)?;
-        *manifest = updated;
-        Ok(())
+        self.0.manifest.lock().update(&lengths)
     }
 
     /// Appends a record, without a sync. After an error the log is unchanged, and the call may be repeated.
@@ -260,9 +178,7 @@ impl SegmentLog {
         let mut extents = Vec::with_capacity(payloads.len());
         for payload in payloads.iter().map(AsRef::as_ref) {
             extents.push((buffer.len() as u32, payload.len() as u32));
-            buffer.extend_from_slice(&(payload.len() as u32).to_le_bytes());
-            buffer.extend_from_slice(&xxh3_64(payload).to_le_bytes());
-            buffer.extend_from_slice(payload);
+            encode_record(payload, &mut buffer);
         }
         let mut tail = self.0.tail.lock();
         if tail.length >= u64::from(self.0.segment_size_bytes) {
@@ -290,9 +206,9 @@ impl SegmentLog {
         self.sync_file(&*tail.file)?;
         let segment = tail.segment + 1;
         let file = self.0.directory.open_file(&format_file_name(segment))?;
-        self.update_manifest(&[(tail.segment, Some(tail.length)), (segment, Some(0))])?;
+        self.0.manifest.lock().update(&[(tail.segment, Some(tail.length)), (segment, Some(0))])?;
         *tail = Tail { segment, file, length: 0 };
-        self.0.segments.lock().numbers.insert(segment);
+        self.0.segments.lock().numbers.insert(segment..segment + 1);
         Ok(())
     }
 
@@ -321,10 +237,14 @@ impl SegmentLog {
         if !segments.numbers.contains(&segment) {
             return Err(io::Error::new(io::ErrorKind::NotFound, format!("segment {segment} does not exist")));
         }
+        let name = format_file_name(segment);
+        if !self.0.directory.contains_entry(&name)? {
+            return Err(self.0.directory.report_damage(&name, MISSING_FILE));
+        }
         if segments.open_files.len() >= MAX_OPEN_FILE_COUNT {
             segments.open_files.pop_first();
         }
-        let file = self.0.directory.open_file(&format_file_name(segment))?;
+        let file = self.0.directory.open_file(&name)?;
         segments.open_files.insert(segment, file.clone());
         Ok(file)
     }
@@ -357,7 +277,10 @@ impl SegmentLog {
     ///
     /// After a corrupt record it searches for checksums, so it can also return a record that is part of a payload.
     pub fn read_intact_records(&self, segment: u32) -> io::Result<(Vec<(RecordLocation, Bytes)>, bool)> {
-        let (records, corrupt_offset) = parse_records(segment, self.read_contents(segment)?);
+        let (records, corrupt_offset) = match self.read_contents(segment) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => (Vec::new(), Some(0)),
+            contents => parse_records(segment, contents?),
+        };
         Ok((records, corrupt_offset.is_some()))
     }
 
@@ -378,11 +301,11 @@ impl SegmentLog {
         let (directory, name) = (&self.0.directory, format_file_name(segment));
         let (is_present, expected) = {
             let manifest = self.0.manifest.lock();
-            let Some(&expected) = manifest.get(&segment) else { return Ok(0) };
+            let Some(expected) = manifest.read_length(segment)? else { return Ok(0) };
             (directory.contains_entry(&name)?, expected)
         };
         if !is_present {
-            return Err(directory.report_damage(&name, "the file is missing"));
+            return Err(directory.report_damage(&name, MISSING_FILE));
         }
         let actual = self.read_segment(segment)?.iter().map(|(_, payload)| HEADER_LENGTH + payload.len()).sum();
         if (actual as u64) < expected {
@@ -396,6 +319,11 @@ impl SegmentLog {
         self.open_segment(segment)?.get_length()
     }
 
+    /// Like [`Self::get_segment_length`], without opening the file. Returns `None` if the segment or its file is missing.
+    pub fn find_segment_length(&self, segment: u32) -> io::Result<Option<u64>> {
+        Ok(self.0.directory.find_file_length(&format_file_name(segment))?.filter(|_| self.contains_segment(segment)))
+    }
+
     /// Returns whether `segment` exists.
     pub fn contains_segment(&self, segment: u32) -> bool {
         self.0.segments.lock().numbers.contains(&segment)
@@ -403,27 +331,53 @@ impl SegmentLog {
 
     /// Returns the segment numbers in ascending order. The last one receives appends.
     pub fn list_segments(&self) -> Vec<u32> {
-        self.0.segments.lock().numbers.iter().copied().collect()
+        self.iter_segments_from(0).collect()
+    }
+
+    /// Iterates over the present segment numbers from `first_segment` on. Only the visited ones have a cost.
+    pub fn iter_segments_from(&self, first_segment: u32) -> impl DoubleEndedIterator<Item = u32> + use<> {
+        let ranges = Vec::from_iter(self.0.segments.lock().numbers.overlapping(first_segment..u32::MAX).cloned());
+        ranges.into_iter().flat_map(move |range| range.start.max(first_segment)..range.end)
+    }
+
+    /// Returns the lowest segment number.
+    pub fn get_first_segment(&self) -> u32 {
+        self.0.segments.lock().numbers.first().map_or(0, |range| range.start)
+    }
+
+    /// Returns the number of the segment that receives appends.
+    pub fn get_last_segment(&self) -> u32 {
+        self.find_segment_below(u32::MAX).unwrap_or(0)
+    }
+
+    /// Returns the highest segment number below `end`.
+    pub(crate) fn find_segment_below(&self, end: u32) -> Option<u32> {
+        let segments = self.0.segments.lock();
+        segments.numbers.iter().rfind(|range| range.start < end).map(|range| range.end.min(end) - 1)
+    }
+
+    /// Returns whether any segment has been removed or lost.
+    pub fn has_removed_segments(&self) -> bool {
+        self.0.segments.lock().numbers.iter().any(|range| range.start > 0)
     }
 
     /// Deletes `segment`, unless it is the last one.
     pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
-        if self.0.segments.lock().numbers.last() == Some(&segment) || !self.contains_segment(segment) {
+        if segment == self.get_last_segment() || !self.contains_segment(segment) {
             return Ok(());
         }
-        self.update_manifest(&[(segment, None)])?;
+        self.0.manifest.lock().update(&[(segment, None)])?;
         let mut segments = self.0.segments.lock();
-        segments.numbers.remove(&segment);
+        segments.numbers.remove(segment..segment + 1);
         segments.open_files.remove(&segment);
         drop(segments);
-        self.0.directory.remove_file(&format_file_name(segment))
+        self.0.directory.remove_file(&format_file_name(segment))?;
+        self.0.manifest.lock().finish_removal(segment)
     }
 
     /// Deletes the segments below `first_retained_segment`, oldest first.
     pub fn remove_segments_below(&self, first_retained_segment: u32) -> io::Result<()> {
-        let segments = self.list_segments().into_iter();
-        segments
-            .take_while(|&segment| segment < first_retained_segment)
-            .try_for_each(|segment| self.remove_segment(segment))
+        let mut segments = self.iter_segments_from(0).take_while(|&segment| segment < first_retained_segment);
+        segments.try_for_each(|segment| self.remove_segment(segment))
     }
 }
