@@ -65,6 +65,8 @@ pub struct RollupSettings {
     pub checkpoint_interval_ms: Option<u64>,
     pub snapshot_interval_ms: Option<u64>,
     pub max_replay_ms: Option<u64>,
+    /// Makes this an archive node, which keeps the state of every block that it holds.
+    pub keep_all_states: bool,
 }
 
 /// Threads and logs.

@@ -122,6 +122,9 @@ pub(crate) async fn wait_if_repairable<T>(health: &DiskHealth, result: Result<T,
     std::future::pending().await
 }
 
+/// Longer than any replay.
+const ARCHIVE_MAX_REPLAY_DURATION: Duration = Duration::from_secs(1 << 32);
+
 /// Why an operator that has caught up is not ready.
 pub(crate) const NO_CHAIN_REASON: &str = "the registry assigns no chain";
 
@@ -136,8 +139,13 @@ fn check_chains_ready(rollup: &RollupHandle, is_verifier: bool) -> Result<(), St
 }
 
 fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
-    let NodeSetup { role, network, genesis, allocations, settings: Settings { retention_ms, rollup, replica, .. } } =
-        setup.clone();
+    let NodeSetup {
+        role,
+        network,
+        genesis,
+        allocations,
+        settings: Settings { retention_ms, rollup, replica, rpc, .. },
+    } = setup.clone();
     let replica = (role == Role::Replica).then_some(replica);
     if let Some(upstream) = replica.as_ref().and_then(|replica| replica.upstreams.first()) {
         interlane_replica::connect_upstream(&network, upstream);
@@ -152,6 +160,11 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
         rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);
     config.snapshot_interval = rollup.snapshot_interval_ms.map_or(config.snapshot_interval, Duration::from_millis);
     config.max_replay_duration = rollup.max_replay_ms.map_or(config.max_replay_duration, Duration::from_millis);
+    config.state_retention = Duration::from_millis(rpc.state_retention_ms);
+    if rollup.keep_all_states {
+        // A snapshot would skip the states of its blocks.
+        (config.state_retention, config.max_replay_duration) = (Duration::MAX, ARCHIVE_MAX_REPLAY_DURATION);
+    }
     config.replicated_chains = replica.as_ref().map(|replica| replica.chains.clone());
     let handle = interlane_rollup::start(&network, base_client, config)
         .map_err(NodeError::for_component("the node's chains"))?;

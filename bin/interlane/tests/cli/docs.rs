@@ -76,6 +76,7 @@ fn documented_format_versions_equal_the_constants() {
         ("vote mark", "crates/base/consensus/src/vote_mark.rs", "FORMAT_VERSION"),
         ("settlement snapshot", "crates/protocol/settlement/src/log.rs", "SNAPSHOT_VERSION"),
         ("rollup state", "crates/rollup/driver/src/persistence.rs", "STATE_VERSION"),
+        ("past state", "crates/rollup/history/src/past_state/run.rs", "FORMAT_VERSION"),
         ("protocol", "crates/protocol/primitives/src/codec.rs", "PROTOCOL_VERSION"),
         ("block archive", "crates/base/validator/src/archive.rs", "FORMAT_VERSION"),
         ("batch store", "crates/base/availability/src/batch_store.rs", "FORMAT_VERSION"),

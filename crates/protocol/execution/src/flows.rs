@@ -29,7 +29,7 @@ pub(crate) struct Flows {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Releases {
     pub log: MountainRange,
-    summary: FlowSummary,
+    pub summary: FlowSummary,
 }
 
 impl Flows {
@@ -48,17 +48,22 @@ impl Flows {
 }
 
 impl ChainState {
+    fn get_flows(&self) -> &Flows {
+        self.0.trie.past_layer().map_or(&self.0.flows, |layer| layer.get_flows(&self.0))
+    }
+
     /// Returns the chain's cumulative cross-chain flows of `asset`.
     pub fn get_totals(&self, asset: AssetIndex) -> AssetTotals {
-        match self.0.flows.releases {
-            None => find_totals(&self.0.flows.old_totals, asset),
+        let flows = self.get_flows();
+        match flows.releases {
+            None => find_totals(&flows.old_totals, asset),
             Some(_) => decode_totals(asset, derive_totals_keys(asset).map(|key| self.0.trie.get(&key))),
         }
     }
 
     /// Returns the peaks of the release log. It is empty under rules version 1.
     pub fn release_log(&self) -> Option<&MountainRange> {
-        self.0.flows.releases.as_ref().map(|releases| &releases.log)
+        self.get_flows().releases.as_ref().map(|releases| &releases.log)
     }
 
     /// Returns the length of the release log.

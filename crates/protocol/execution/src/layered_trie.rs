@@ -6,6 +6,7 @@ use interlane_merkle::StateTrie;
 use interlane_primitives::Hash;
 
 use crate::StateChanges;
+use crate::past_state::PastLayer;
 
 /// With this many unhashed blocks, execution hashes them itself, which bounds the cost of a read.
 pub const MAX_UNHASHED_BLOCKS: usize = 16;
@@ -22,14 +23,19 @@ pub(crate) struct LayeredTrie {
     base: StateTrie,
     /// Oldest first.
     layers: Vec<Arc<Layer>>,
+    /// Makes this an older version, which is only read.
+    past_layer: Option<Arc<PastLayer>>,
 }
 
 impl LayeredTrie {
     pub fn new(base: StateTrie) -> Self {
-        Self { base, layers: Vec::new() }
+        Self { base, layers: Vec::new(), past_layer: None }
     }
 
     pub fn get(&self, key: &Hash) -> Hash {
+        if let Some(value) = self.past_layer().and_then(|layer| layer.values.find_value(key)) {
+            return value;
+        }
         let (trie, layers) = self.split_unhashed();
         layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().unwrap_or_else(|| trie.get(key))
     }
@@ -52,18 +58,23 @@ impl LayeredTrie {
         if self.count_unhashed_layers() >= MAX_UNHASHED_BLOCKS {
             self.compute_trie();
         }
-        self.with_unhashed_changes([changes])
+        let (base, layers) = self.split_unhashed();
+        let added = Arc::new(Layer { changes, hashed: OnceLock::new() });
+        let layers = layers.iter().cloned().chain([added]).collect();
+        Self { base: base.clone(), layers, past_layer: self.past_layer.clone() }
     }
 
-    /// Returns the version after each of `changes`, without hashing.
-    pub fn with_unhashed_changes(&self, changes: impl IntoIterator<Item = Arc<StateChanges>>) -> Self {
-        let (base, layers) = self.split_unhashed();
-        let added = changes.into_iter().map(|changes| Arc::new(Layer { changes, hashed: OnceLock::new() }));
-        Self { base: base.clone(), layers: layers.iter().cloned().chain(added).collect() }
+    pub fn with_past_layer(&self, layer: PastLayer) -> Self {
+        Self { past_layer: Some(Arc::new(layer)), ..self.clone() }
+    }
+
+    pub fn past_layer(&self) -> Option<&PastLayer> {
+        self.past_layer.as_deref()
     }
 
     /// Applies all unhashed layers in one update, so a key that several of them changed is hashed once.
     pub fn compute_trie(&self) -> &StateTrie {
+        assert!(self.past_layer.is_none(), "a rewound state has no trie");
         let (trie, layers) = self.split_unhashed();
         let Some(newest) = layers.last() else { return trie };
         let changes = layers.iter().flat_map(|layer| &layer.changes.values).map(|(&key, &value)| (key, value));

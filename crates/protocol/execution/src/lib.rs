@@ -48,7 +48,7 @@ pub use executor::{BaseView, ExecutedBlock};
 pub use forced::*;
 pub use layered_trie::MAX_UNHASHED_BLOCKS;
 pub use layout::{Account, decode_balance, derive_account_key, derive_balance_key, derive_storage_key};
-pub use past_state::PastState;
+pub use past_state::{OverwrittenValues, PastValues};
 pub use prepare::*;
 pub use proof::*;
 pub use snapshot::*;

@@ -112,7 +112,7 @@ impl ChainState {
 
     /// Returns the chain's outbox and consumed counters.
     pub fn channels(&self) -> &Channels {
-        &self.0.channels
+        self.0.trie.past_layer().map_or(&self.0.channels, |layer| layer.get_channels(&self.0))
     }
 
     /// Returns the nonce and native balance of `address`.
@@ -153,6 +153,11 @@ impl ChainState {
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
         self.0.context.codes.get(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
+    }
+
+    /// Returns the value of a trie key, or zero.
+    pub fn get_value(&self, key: &Hash) -> Hash {
+        self.0.trie.get(key)
     }
 
     /// Returns a storage slot of the contract at `address`.

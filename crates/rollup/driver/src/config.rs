@@ -27,6 +27,8 @@ pub struct Config {
     pub gap_timeout: Duration,
     /// Memory for the states of all chains together. What does not fit is kept in a scratch file.
     pub state_memory_bytes: usize,
+    /// How long a replaced state stays readable, unless `retention` is shorter.
+    pub state_retention: Duration,
     /// Time between writes of finalized state. A longer one merges more writes and replays more after a crash.
     pub checkpoint_interval: Duration,
     /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
@@ -50,6 +52,7 @@ impl Config {
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
             gap_timeout,
             state_memory_bytes: *DEFAULT_STATE_MEMORY_BYTES,
+            state_retention: Duration::from_secs(3_600),
             checkpoint_interval: Duration::from_secs(2),
             snapshot_interval: Duration::from_secs(600),
             max_replay_duration: Duration::from_secs(15),

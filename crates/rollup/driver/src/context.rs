@@ -1,9 +1,10 @@
 //! The environment that every service of a process reads: its settings, its peers and the base layer.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_follower::BaseClient;
+use interlane_history::StateHistory;
 use interlane_merkle::MemoryBudget;
 use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainSpec, NodeId, Parameters, Registry};
@@ -31,8 +32,7 @@ pub(crate) struct NodeContext {
     pub base: BaseMonitor,
     pub headers: Arc<FinalizedHeaders>,
     pub state_budget: Arc<MemoryBudget>,
-    /// How long a replaced finalized state is kept. Unset on a node that serves no clients.
-    pub state_retention: OnceLock<Duration>,
+    pub state_history: StateHistory,
     /// What the sequencers announce, for the replicas that follow this node.
     pub sequencer_updates: broadcast::Sender<(NodeId, Arc<SequencerUpdate>)>,
     /// Held while one page of older blocks is copied.
@@ -51,7 +51,7 @@ impl NodeContext {
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
             state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
-            state_retention: OnceLock::new(),
+            state_history: crate::past_states::open_state_history(runtime, &config)?,
             sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
             copy_permits: Semaphore::new(MAX_BLOCK_COPIES),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),

@@ -1,7 +1,6 @@
 //! The interface of a running node, for RPC servers and monitoring.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use interlane_execution::{ChainBlock, ChainState, Transaction};
 use interlane_follower::{BaseBlock, BaseClient};
@@ -62,11 +61,6 @@ impl RollupHandle {
         &self.0.context.config.genesis
     }
 
-    /// Keeps each finalized state for `retention` after the next one, from now on. Only the first call has an effect.
-    pub fn set_state_retention(&self, retention: Duration) {
-        self.0.context.state_retention.get_or_init(|| retention);
-    }
-
     /// Returns the node's client of the base validators.
     pub fn base_client(&self) -> &BaseClient {
         &self.0.context.base_client
@@ -106,7 +100,7 @@ impl RollupHandle {
 /// One hosted chain, as a facade of its services. Clones are cheap.
 #[derive(Clone)]
 pub struct ChainHandle {
-    node: Arc<Node>,
+    pub(crate) node: Arc<Node>,
     services: Arc<ChainServices>,
 }
 
@@ -156,19 +150,6 @@ impl ChainHandle {
     /// Returns the state of the newest finalized commitment, if the chain is ready.
     pub fn get_finalized_state(&self) -> Result<ChainState, NotReady> {
         self.tracker().get_finalized_state()
-    }
-
-    /// Returns the state after the finalized block `number`, within [`RollupHandle::set_state_retention`].
-    ///
-    /// It can take milliseconds.
-    pub fn find_recent_state(&self, number: u64) -> Option<ChainState> {
-        let (newest, past) = self.tracker().lock_recent_states().find_path(number)?;
-        Some(newest.rewind(&past))
-    }
-
-    /// Returns the lowest number for which [`Self::find_recent_state`] has a state.
-    pub fn get_oldest_state_number(&self) -> Option<u64> {
-        self.tracker().lock_recent_states().get_oldest_number()
     }
 
     /// Returns the revocable state after the newest executed block, if the chain is ready.

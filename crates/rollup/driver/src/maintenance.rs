@@ -32,9 +32,6 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
         reported_ids = hosted_ids;
         for handle in handles {
             handle.services().proofs.expire_proved_state();
-            if let Some(&retention) = node.context.state_retention.get() {
-                handle.tracker().lock_recent_states().remove_expired(retention, node.context.runtime.now());
-            }
             record_gauges(&handle);
         }
     }

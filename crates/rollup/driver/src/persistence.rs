@@ -299,6 +299,8 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
     }
     let writer = node.clone();
     let write_all = move || {
+        // If this fails, the history's backlog stops execution, and so bounds the unsynced values too.
+        writer.context.state_history.sync()?;
         writer.history.sync()?;
         proofs.iter().try_for_each(|(service, proof)| service.store_outbox_proof(proof))?;
         writer.store.write_changes(&updates)?;

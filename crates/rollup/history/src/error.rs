@@ -27,6 +27,8 @@ pub enum HistoryError {
     InvalidSnapshot { queue: QueueId },
     #[error("the copy of block {number} of chain {chain} does not match its hash")]
     InvalidBlock { chain: ChainId, number: u64 },
+    #[error("a request may read at most {} keys of an old state", crate::MAX_PAST_READS)]
+    TooManyPastReads,
     #[error(transparent)]
     Delivery(#[from] DeliveryError),
 }

@@ -8,6 +8,8 @@
 //! | Receipts and transactions | one compressed record for each block, in a segment log |
 //! | Hashes, wallets, log addresses and topics | immutable sorted runs that map each to its blocks |
 //! | Headers, outbox entries and nodes, and the list of runs | the key-value store, in one atomic batch |
+//!
+//! [`StateHistory`] holds the values that blocks have overwritten, for a period of its own.
 
 mod backfill;
 mod block_codec;
@@ -17,6 +19,7 @@ mod hashed_receipts;
 mod index;
 mod older_blocks;
 mod outbox;
+mod past_state;
 mod process;
 mod retention;
 mod steps;
@@ -29,5 +32,6 @@ pub use hashed_receipts::HashedReceipts;
 pub use index::Term;
 pub use older_blocks::EncodedBlock;
 pub use outbox::{EarlierEntries, EntryPage, OutboxProof, QueueSnapshot, ReleaseNodes};
+pub use past_state::{MAX_PAST_READS, PastReader, StateHistory};
 pub use process::History;
 pub use steps::{Step, StepKind, iter_steps};

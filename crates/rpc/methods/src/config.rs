@@ -50,7 +50,7 @@ pub struct Config {
     pub submitted_receipt_wait_ms: u64,
     /// The default and the maximum of the timeout of `eth_sendRawTransactionSync`.
     pub sync_timeout_ms: NonZeroU64,
-    /// How long a block's state stays readable after the next block is finalized.
+    /// How long a block's state stays readable after the next block is finalized, unless the retention is shorter.
     pub state_retention_ms: u64,
     /// An HTTP request whose body takes longer to arrive is refused.
     pub body_timeout_ms: NonZeroU64,
@@ -85,7 +85,7 @@ impl Default for Config {
             receipt_wait_ms: 1_000,
             submitted_receipt_wait_ms: 8_000,
             sync_timeout_ms: const { NonZeroU64::new(60_000).unwrap() },
-            state_retention_ms: 10_000,
+            state_retention_ms: 3_600_000,
             body_timeout_ms: const { NonZeroU64::new(30_000).unwrap() },
             write_timeout_ms: 30_000,
             idle_timeout_ms: const { NonZeroU64::new(120_000).unwrap() },

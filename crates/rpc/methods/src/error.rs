@@ -86,6 +86,7 @@ impl From<HistoryError> for RpcError {
     fn from(error: HistoryError) -> Self {
         let code = match error {
             HistoryError::BlockPruned { .. } | HistoryError::EntryPruned { .. } => ErrorCode::PrunedHistory,
+            HistoryError::TooManyPastReads => ErrorCode::InvalidParameters,
             HistoryError::Delivery(_) => ErrorCode::NotFound,
             _ => {
                 tracing::error!(%error, "a query could not read history");

@@ -103,7 +103,6 @@ pub async fn start(
         return Err(io::Error::other("the RPC server needs a TCP listener"));
     };
     let local_address = listener.local_addr()?;
-    rollup.set_state_retention(Duration::from_millis(config.state_retention_ms));
     let filter_files = FilterFiles::new(directory.open_subdirectory("filters")?);
     let (log_runtime, mempool) = (runtime.clone(), rollup.mempool().clone());
     let open_log = move || TransactionLog::open(log_runtime, directory.open_subdirectory("transactions")?, mempool);

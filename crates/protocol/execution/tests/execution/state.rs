@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use alloy_primitives::hex;
 
+use crate::gas_costs::activate_rules;
 use crate::harness::*;
 
 type Entries = BTreeMap<Vec<u8>, Vec<u8>>;
@@ -194,16 +195,61 @@ fn f28_idle_channels_are_not_written_again() {
     assert_eq!(sizes, [sizes[0]; 3]);
 }
 
+struct ValuesByKey(BTreeMap<Hash, Hash>);
+
+impl PastValues for ValuesByKey {
+    fn find_value(&self, key: &Hash) -> Option<Hash> {
+        self.0.get(key).copied()
+    }
+}
+
+/// Returns all that a call can read outside the trie.
+fn describe_counters(state: &ChainState) -> impl PartialEq + std::fmt::Debug {
+    let channels = state.channels().iter_records().map(|(index, record)| {
+        let lengths = [record.messages.leaf_count, record.returns.leaf_count];
+        (index, record.peer, lengths, record.consumed_messages, record.consumed_returns)
+    });
+    let totals = [NATIVE, TOKEN].map(|asset| state.get_totals(asset));
+    (*state.header(), state.block_hash(), Vec::from_iter(channels), totals, state.get_release_count())
+}
+
+/// Checks each state of B against the newest one under the values that were overwritten since.
+fn assert_rewound_states(network: &Network, genesis: ChainState) {
+    let blocks = network.blocks.iter().map(|block| &block.executed).filter(|block| block.block.header.chain == B);
+    let blocks = Vec::from_iter(blocks);
+    let states = Vec::from_iter([genesis].into_iter().chain(blocks.iter().map(|block| block.state.clone())));
+    let entries = blocks.iter().flat_map(|block| block.changes.iter_entries());
+    let keys = Vec::from_iter(entries.filter_map(|(key, _)| Hash::try_from(key).ok()));
+    let mut values = BTreeMap::new();
+    for (expected, block) in states.iter().zip(&blocks).rev() {
+        values.extend(OverwrittenValues::new(expected, block).iter().copied());
+        let actual = network.states[&B].rewind(*expected.header(), std::sync::Arc::new(ValuesByKey(values.clone())));
+        assert_eq!(describe_counters(&actual), describe_counters(expected));
+        for key in &keys {
+            assert_eq!(actual.get_value(key), expected.get_value(key), "{key} in {expected:?}");
+        }
+    }
+}
+
 #[test]
 fn undoing_blocks_gives_each_earlier_state() {
-    let (network, blocks) = create_history();
-    let states = Vec::from_iter(
-        [load_genesis(&network)].into_iter().chain(blocks.iter().map(|block| block.executed.state.clone())),
-    );
-    let describe_state =
-        |(state, block): (&ChainState, &RecordedBlock)| PastState::new(state, &block.executed.changes).into();
-    let past = Vec::from_iter(states.iter().zip(&blocks).map(describe_state));
-    for (index, expected) in states.iter().enumerate() {
-        assert_eq!(network.states[&B].rewind(&past[index..]).compute_report(), expected.compute_report(), "{index}");
+    let (network, _) = create_history();
+    assert_rewound_states(&network, load_genesis(&network));
+}
+
+#[test]
+fn undoing_blocks_gives_the_states_before_an_activation() {
+    let mut network = Network::with_rules(RulesVersion::V1);
+    let genesis = load_genesis(&network);
+    for version in [RulesVersion::V1, RulesVersion::NEWEST] {
+        if version != RulesVersion::V1 {
+            activate_rules(&mut network, version);
+        }
+        for asset in [TOKEN, NATIVE, TOKEN] {
+            network.send_message(B, create_payment(A, asset, 3));
+            network.send_message(A, create_payment(B, asset, 5));
+            network.relay_messages(A, B);
+        }
     }
+    assert_rewound_states(&network, genesis);
 }

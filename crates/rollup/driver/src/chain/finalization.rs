@@ -49,9 +49,8 @@ impl ChainDriver {
             history.append(block.executed.block.clone(), &block.executed.outbox, commitment)?;
         }
         let parent = self.chain.read_progress().finalized().map(|block| block.state.clone());
-        if let Some(parent) = parent.filter(|_| self.node.state_retention.get().is_some()) {
-            let executed = blocks.iter().map(|block| &block.executed);
-            self.chain.lock_recent_states().push_blocks(&parent, executed, self.node.runtime.now());
+        if let Some(parent) = parent {
+            self.node.record_past_states(&parent, blocks.iter().map(|block| &block.executed));
         }
         let previous = self.chain.update_progress(|progress| progress.finalize_blocks(last, commit_height));
 

@@ -7,14 +7,13 @@ use interlane_follower::BaseEvent;
 use interlane_history::ChainHistory;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
 use interlane_runtime::{CpuShare, JobClass};
-use parking_lot::{Mutex, MutexGuard, RwLock, RwLockReadGuard};
+use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
 use super::{BaseRecord, FinalizedBlock, Halt, Progress};
 use crate::NotReady;
 use crate::context::{NodeContext, wait_until};
-use crate::recent_states::RecentStates;
 
 /// The lock of `progress` and that of the chain's pool are never held together.
 pub(crate) struct ChainTracker {
@@ -23,7 +22,6 @@ pub(crate) struct ChainTracker {
     index: ChainIndex,
     progress: RwLock<Progress>,
     history: OnceLock<ChainHistory>,
-    recent_states: Mutex<RecentStates>,
     /// Dropped when the node gives up the chain. Other tasks can keep the tracker itself for long.
     finalized_sender: Mutex<Option<watch::Sender<u64>>>,
     finalized_number: watch::Receiver<u64>,
@@ -43,7 +41,6 @@ impl ChainTracker {
             id,
             index,
             history: OnceLock::new(),
-            recent_states: Mutex::default(),
             finalized_sender: Mutex::new(Some(sender)),
             finalized_number,
             progress_changed: Notify::new(),
@@ -59,10 +56,6 @@ impl ChainTracker {
 
     pub fn index(&self) -> ChainIndex {
         self.index
-    }
-
-    pub fn lock_recent_states(&self) -> MutexGuard<'_, RecentStates> {
-        self.recent_states.lock()
     }
 
     /// Starts `job`, and counts its CPU time against the chain's share.

@@ -20,8 +20,8 @@ use crate::harness::*;
 
 #[test]
 fn every_state_of_the_retention_period_is_readable() {
-    run_cluster(async |mut cluster| {
-        cluster.nodes[OPERATOR].set_state_retention(Duration::from_secs(10));
+    let configure = |config: &mut interlane_rollup::Config| config.state_retention = Duration::from_secs(10);
+    run_configured_cluster(configure, async |mut cluster| {
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 250).await;
         cluster.wait_for_balance(&[OPERATOR], SOURCE, 250).await;
         let handle = cluster.get_chain(OPERATOR, SOURCE);
@@ -32,20 +32,26 @@ fn every_state_of_the_retention_period_is_readable() {
             expected.insert(number, (block.hash, balance));
         }
         assert!(expected.len() > 70, "only {} blocks", expected.len());
-        let read_states = || {
-            let states = expected.keys().filter_map(|&number| handle.find_recent_state(number));
-            BTreeMap::from_iter(
-                states.map(|state| (state.header().number, (state.block_hash(), state.get_account(RECIPIENT).balance))),
-            )
+        let read_states = |cluster: &Cluster| {
+            let handle = cluster.get_chain(OPERATOR, SOURCE);
+            let newest = handle.get_finalized_state().unwrap();
+            let states = expected.keys().filter_map(|&number| handle.find_past_state(&newest, number).unwrap());
+            let describe = |state: &interlane_execution::ChainState| {
+                (state.header().number, (state.block_hash(), state.get_account(RECIPIENT).balance))
+            };
+            BTreeMap::from_iter(states.map(|state| state.read_state(describe).unwrap()))
         };
-        assert_eq!(read_states(), expected);
+        assert_eq!(read_states(&cluster), expected);
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 250).await;
+        assert_eq!(read_states(&cluster), expected);
         cluster.sleep_ms(11_000).await;
-        assert_eq!(read_states(), BTreeMap::new());
+        assert_eq!(read_states(&cluster), BTreeMap::from_iter(expected.clone().pop_last()));
 
         // The state of an idle chain stays readable once the next block replaces it.
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
         cluster.sleep_ms(9_000).await;
-        assert_eq!(read_states().pop_first(), expected.clone().pop_last());
+        assert_eq!(read_states(&cluster).pop_first(), expected.clone().pop_last());
     });
 }
 

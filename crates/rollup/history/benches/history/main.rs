@@ -4,10 +4,12 @@
 //! cargo bench -p interlane-history -- blocks [SECONDS OF REFERENCE LOAD]
 //! cargo bench -p interlane-history -- store-index [SECONDS OF REFERENCE LOAD]
 //! cargo bench -p interlane-history -- outbox [LEAVES]
+//! cargo bench -p interlane-history -- past-state [SECONDS OF REFERENCE LOAD]
 //! ```
 
 mod blocks;
 mod outbox;
+mod past_state;
 
 use std::fs;
 use std::path::Path;
@@ -66,6 +68,7 @@ fn main() {
         "blocks" => blocks::measure_blocks(directory.path(), size.unwrap_or(64)),
         "store-index" => blocks::measure_store_index(directory.path(), size.unwrap_or(64)),
         "outbox" => outbox::measure_outbox(directory.path(), size.unwrap_or(10_000_000)),
-        other => panic!("unknown benchmark {other}; expected blocks, store-index or outbox"),
+        "past-state" => past_state::measure_past_state(directory.path(), size.unwrap_or(3_600)),
+        other => panic!("unknown benchmark {other}; expected blocks, store-index, outbox or past-state"),
     }
 }

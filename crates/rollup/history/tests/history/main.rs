@@ -3,4 +3,5 @@
 mod blocks;
 mod fixture;
 mod outbox;
+mod past_state;
 mod releases;

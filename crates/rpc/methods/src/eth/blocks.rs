@@ -1,23 +1,17 @@
-//! Resolves block tags, numbers and hashes to blocks and states.
+//! Resolves block tags, numbers and hashes to blocks.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::Log;
 use alloy_rpc_types_eth::{BlockTransactions, Header};
-use interlane_execution::{BlockHeader, ChainBlock, ChainState};
-use interlane_rpc_types::ErrorCode;
+use interlane_execution::{BlockHeader, ChainBlock};
 
 use super::format::{Block, format_block, format_header_with_logs};
 use crate::caller::Caller;
-use crate::chain::Chain;
-use crate::error::{Result, RpcError};
+use crate::error::Result;
 use crate::size::{HASH_BYTES, estimate_transaction_bytes, reserve_block_answer};
 use crate::view::View;
-
-/// How long a read waits for a speculative block, which another node may already have announced as final.
-const FINALIZATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 impl View {
     /// Returns the finalized block number that `tag` means. Only finalized blocks have logs and fee history.
@@ -89,38 +83,5 @@ impl View {
         let finalized = self.history.get_header(header.number)?.filter(|stored| stored.header == *header);
         let fee_account = self.node.get_fee_account(header.chain);
         Ok(format_header_with_logs(header, logs, finalized.and_then(|stored| stored.commitment), fee_account))
-    }
-}
-
-impl Chain {
-    /// Returns the state after the block with `id`, which is `latest` by default.
-    pub(super) async fn find_state(&self, id: Option<BlockId>) -> Result<ChainState> {
-        let view = self.get_view()?;
-        let number = match id.unwrap_or_default() {
-            BlockId::Number(BlockNumberOrTag::Pending) => return Ok(view.handle.get_pending_state()?),
-            BlockId::Number(tag) => Some(view.resolve_number(tag)),
-            id => self.query(move |view| view.find_block(id)).await?.map(|block| block.header.number),
-        };
-        let describe_absence = || RpcError::new(ErrorCode::NotFound, "header not found");
-        let (number, mut latest) = (number.ok_or_else(describe_absence)?, view.state);
-        if number > latest.header().number && number <= view.handle.get_pending_state()?.header().number {
-            let deadline = Caller::get_current().received_at + FINALIZATION_TIMEOUT;
-            tokio::time::timeout_at(deadline, self.wait_for_block(number)).await.ok();
-            latest = view.handle.get_finalized_state()?;
-        }
-        match latest.header().number {
-            latest_number if number == latest_number => Ok(latest),
-            latest_number if number > latest_number => Err(describe_absence()),
-            latest_number => {
-                self.query(move |view| Ok(view.handle.find_recent_state(number))).await?.ok_or_else(|| {
-                    let retention_ms = self.config().state_retention_ms;
-                    let message = format!(
-                        "historical state of block {number} is not available; the latest is {latest_number}, and a \
-                     replaced state is kept for state_retention_ms = {retention_ms}"
-                    );
-                    RpcError::new(ErrorCode::PrunedHistory, message)
-                })
-            }
-        }
     }
 }

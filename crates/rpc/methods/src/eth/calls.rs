@@ -11,6 +11,7 @@ use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 use interlane_rpc_types::ErrorCode;
 
 use super::api::Overrides;
+use super::states::SelectedState;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
 
@@ -68,7 +69,8 @@ impl Chain {
         }
         let is_pending = block.is_some_and(|id| id.is_pending());
         let get_code = if is_pending { ChainState::get_pending_code } else { ChainState::get_code };
-        Ok(get_code(&state, address, &self.get_handle()?.get_node().get_registry()).into())
+        let registry = self.node().get_registry();
+        self.read_state(state, move |state| get_code(state, address, &registry).into()).await
     }
 
     /// Asks an idle chain for block `number`, and waits for it or the timeout.
@@ -102,15 +104,14 @@ impl Chain {
     /// Runs `simulate` on a query thread, unless it costs less than the switch to one.
     async fn run_simulation<T: Send + 'static>(
         &self,
-        state: ChainState,
+        state: SelectedState,
         call: CallRequest,
         simulate: fn(&ChainState, &CallRequest, &Registry) -> std::result::Result<T, CallError>,
     ) -> Result<T> {
         let registry = self.node().get_registry();
-        if is_cheap_call(&state, &call) {
-            return Ok(simulate(&state, &call, &registry)?);
-        }
-        self.query(move |_| Ok(simulate(&state, &call, &registry)?)).await
+        let is_cheap = is_cheap_call(&state, &call);
+        let run = move || Ok(state.read_blocking(|state| simulate(state, &call, &registry))??);
+        if is_cheap { run() } else { self.query(move |_| run()).await }
     }
 
     /// Returns the state after `block`, and the call to run on it.
@@ -119,7 +120,7 @@ impl Chain {
         request: TransactionRequest,
         block: BlockId,
         overrides: [Option<Overrides>; 2],
-    ) -> Result<(ChainState, CallRequest)> {
+    ) -> Result<(SelectedState, CallRequest)> {
         for (name, entries) in ["state", "block"].into_iter().zip(overrides) {
             if entries.is_some_and(|entries| !entries.is_empty()) {
                 return Err(RpcError::new(ErrorCode::InvalidParameters, format!("{name} overrides are not supported")));
@@ -134,8 +135,9 @@ impl Chain {
     }
 }
 
-/// Returns whether `call` is a short one to an account, a token or the gateway, none of which runs code.
-fn is_cheap_call(state: &ChainState, call: &CallRequest) -> bool {
+/// Returns whether `call` is a short one to an account, a token or the gateway, none of which runs code, on a current state.
+fn is_cheap_call(state: &SelectedState, call: &CallRequest) -> bool {
+    let SelectedState::Current(state) = state else { return false };
     call.input.len() <= MAX_CHEAP_INPUT_BYTES
         && call.access_list.is_empty()
         && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.may_have_code(to))

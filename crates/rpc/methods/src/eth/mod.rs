@@ -15,6 +15,7 @@ mod logs;
 mod nonce_reads;
 mod receipts;
 mod sending;
+mod states;
 mod streams;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
@@ -22,7 +23,7 @@ use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
 use alloy_rpc_types_eth::{
     FeeHistory, Filter, FilterChanges, Header, Index, Log, SyncInfo, SyncStatus, TransactionReceipt, TransactionRequest,
 };
-use interlane_execution::ChainBlock;
+use interlane_execution::{ChainBlock, ChainState};
 use interlane_rollup::NotReady;
 use interlane_rpc_types::ErrorCode;
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
@@ -187,7 +188,7 @@ impl EthApiServer for Chain {
     }
 
     async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128> {
-        Ok(U128::from(self.find_state(block).await?.get_account(address).balance))
+        Ok(U128::from(self.read_state_at(block, move |state| state.get_account(address).balance).await?))
     }
 
     async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
@@ -195,7 +196,7 @@ impl EthApiServer for Chain {
             Some(block) if block.is_pending() => {
                 self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
             }
-            _ => self.find_state(block).await?.get_account(address).nonce,
+            _ => self.read_state_at(block, move |state| state.get_account(address).nonce).await?,
         };
         self.node().nonce_reads.record_read((self.id(), address, nonce), block.is_some_and(|id| id.is_pending()));
         Ok(U64::from(nonce))
@@ -206,11 +207,8 @@ impl EthApiServer for Chain {
     }
 
     async fn get_storage(&self, address: Address, slot: U256, block: Option<BlockId>) -> RpcResult<B256> {
-        Ok(self.find_state(block).await?.get_emulated_storage(
-            address,
-            slot,
-            &self.get_handle()?.get_node().get_registry(),
-        ))
+        let registry = self.node().get_registry();
+        Ok(self.read_state_at(block, move |state| state.get_emulated_storage(address, slot, &registry)).await?)
     }
 
     async fn get_storage_values(
@@ -222,12 +220,15 @@ impl EthApiServer for Chain {
             0 => return Err(ErrorCode::InvalidParameters.with_message("the request has no storage key")),
             key_count => logs::check_value_count(key_count, "storage keys")?,
         }
-        let (state, registry) = (self.find_state(block).await?, self.get_handle()?.get_node().get_registry());
-        let read_slot = state.create_emulated_reader(&registry);
-        let read_values = |(address, keys): (Address, Vec<U256>)| {
-            (address, keys.into_iter().map(|key| read_slot(address, key)).collect())
+        let registry = self.node().get_registry();
+        let read_all = move |state: &ChainState| {
+            let read_slot = state.create_emulated_reader(&registry);
+            let read_values = |(address, keys): (Address, Vec<U256>)| {
+                (address, keys.into_iter().map(|key| read_slot(address, key)).collect())
+            };
+            keys.into_iter().map(read_values).collect()
         };
-        Ok(keys.into_iter().map(read_values).collect())
+        Ok(self.read_state_at(block, read_all).await?)
     }
 
     async fn simulate_call(

@@ -8,9 +8,9 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use alloy_primitives::{U64, keccak256};
-use interlane_execution::{ChainState, Transaction};
+use interlane_execution::Transaction;
 use interlane_primitives::{Address, Bytes, Hash};
-use interlane_rollup::{AdmissionError, ChainHandle};
+use interlane_rollup::{AdmissionError, ChainHandle, PastState};
 use interlane_rpc_types::{ErrorCode, SendResult};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
@@ -67,12 +67,12 @@ struct UsedNonce {
 }
 
 /// Returns the oldest readable state after which the node has every block.
-fn find_oldest_covered_state(view: &View) -> Option<ChainState> {
-    view.handle.find_recent_state(view.handle.get_oldest_state_number()?.max(view.history.get_earliest_number() - 1))
+fn find_oldest_covered_state(view: &View) -> Option<PastState> {
+    view.handle.find_past_state(&view.state, view.handle.get_oldest_state_number(&view.state)).ok()?
 }
 
 /// Accepts the refused transaction if it has itself used its nonce.
-fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<ChainState>>) -> Result<Acceptance> {
+fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<PastState>>) -> Result<Acceptance> {
     let UsedNonce { hash, ref raw, ref refusal, .. } = *used;
     if let Some(transaction) = view.find_pending_transaction(hash) {
         let sender_and_nonce = Some((transaction.sender, transaction.nonce));
@@ -86,7 +86,7 @@ fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Opti
     let is_used_in_known_block = || {
         let state = oldest_state.get_or_init(|| find_oldest_covered_state(view)).as_ref()?;
         let Transaction { sender, nonce, .. } = Transaction::recover(raw.clone(), view.chain_id()).ok()?;
-        Some(state.get_account(sender).nonce <= nonce)
+        state.read_state(|state| state.get_account(sender).nonce <= nonce).ok()
     };
     let earliest = view.history.get_earliest_number();
     if earliest == 1 || refusal.is_retryable() || is_used_in_known_block() == Some(true) {
