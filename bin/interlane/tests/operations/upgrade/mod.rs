@@ -74,6 +74,20 @@ fn run_tar(workspace: &Workspace, archive_path: &Path, arguments: &str) {
     assert!(command.current_dir(workspace.get_path("")).status().unwrap().success());
 }
 
+/// An upgrade keeps the files, but unpacking creates new ones, which a validator takes for a restored backup. So this
+/// replaces the recorded creation time of each vote mark that has one.
+fn update_vote_mark_origins(key_directory: &Path) {
+    for entry in std::fs::read_dir(key_directory).unwrap() {
+        let (path, name) = entry.map(|entry| (entry.path(), entry.file_name().into_string().unwrap())).unwrap();
+        let origin_path = key_directory.join(format!("origin-of-{name}.v1.manifest"));
+        if origin_path.exists() {
+            let created_at = path.metadata().unwrap().created().ok();
+            let time_ns = created_at.map(|time| time.duration_since(std::time::UNIX_EPOCH).unwrap().as_nanos());
+            std::fs::write(origin_path, interlane_runtime::encode_with_checksum(&time_ns)).unwrap();
+        }
+    }
+}
+
 async fn call_method(url: &str, method: &str, parameters: &[Value]) -> Value {
     let rpc = HttpClient::builder().build(url).unwrap();
     wait_until(async || rpc.request(method, parameters).await.map_err(|error| (url, method, parameters, error))).await
@@ -180,6 +194,9 @@ impl Release {
         let (workspace, _port_guard) = create_workspace().await;
         run_tar(&workspace, &Path::new(ARCHIVE_DIRECTORY).join(archive_name), "--extract");
         let network = NetworkFile::read(&workspace.get_path("devnet/network.json")).unwrap();
+        for node in network.nodes.iter().filter(|node| node.role == Role::Base) {
+            update_vote_mark_origins(&workspace.get_path(&format!("devnet/keys/{}", node.name)));
+        }
         Self {
             network,
             recording: files::read_json(&workspace.get_path("recording.json")).unwrap(),
