@@ -4,16 +4,20 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use futures::future::try_join_all;
 use interlane_follower::LightClient;
 use interlane_primitives::{ChainIndex, Hashable};
 use interlane_rpc_types::{InterlaneApiClient, NetworkFile};
+use tokio::sync::watch;
 
 use crate::clock::{RunClock, read_unix_time_ms};
 use crate::cluster::genesis::build_allocation;
+use crate::links::Links;
 use crate::load::endpoints::{ChainEndpoints, connect_websocket};
 use crate::load::history::HistoryPlan;
 use crate::load::read_replicas::group_replica_urls;
 use crate::load::wallet::WalletProcesses;
+use crate::load::zone::{ClientZone, Route};
 use crate::record::ClientRecord;
 use crate::signing::{SignedSchedule, Signer};
 use crate::wallets::Wallets;
@@ -26,21 +30,21 @@ const READINESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 pub struct Scenario<'a> {
     pub workload: &'a Workload,
     pub signer: Signer<'a>,
-    /// By chain index.
+    /// By chain index, without delays or partitions.
     pub chains: Vec<Arc<ChainEndpoints>>,
     pub history: HistoryPlan,
-    /// Present if the clients are wallets.
-    pub wallet_processes: Option<WalletProcesses>,
+    pub zones: Vec<ClientZone>,
 }
 
 impl<'a> Scenario<'a> {
-    /// Checks that `network` starts from the wallets of `workload`. Clients reach each endpoint by `translate_url`.
+    /// Checks that `network` starts from the wallets of `workload`. Without `links`, one zone has all
+    /// clients, and they reach every endpoint directly.
     pub fn new(
         workload: &'a Workload,
         network: &'a NetworkFile,
         wallets: &'a Wallets,
         replica_urls: &[String],
-        translate_url: impl Fn(&str) -> String,
+        links: Option<&Links>,
     ) -> Result<Self> {
         ensure!(
             replica_urls.is_empty() || workload.client.protocol == Protocol::Wallet,
@@ -58,25 +62,36 @@ impl<'a> Scenario<'a> {
             expected == actual,
             "the network was prepared for other wallets or another seed: expected allocation {expected}, actual {actual}"
         );
-        let chains = (0..).zip(network.iter_chains()).map(|(index, entry)| {
-            let urls = Vec::from_iter(entry.rpc_urls.iter().map(|url| translate_url(url)));
-            Arc::new(ChainEndpoints::new(ChainIndex(index), entry.chain_id, &urls))
-        });
         let rollups = Vec::from_iter(network.rollups.iter().map(|rollup| rollup.chain_id));
+        let zone_count = links.map_or(1, |_| workload.count_client_zones());
+        let create_zone = |index| {
+            let find_route =
+                |url: &str| links.map_or_else(|| Route::for_direct_url(url), |links| links.find_route(index, url));
+            let mut zone = ClientZone::new(index, network, find_route);
+            if workload.client.protocol == Protocol::Wallet {
+                let cuts = links.map_or_else(|| watch::Sender::default().subscribe(), Links::subscribe_cuts);
+                let replica_urls = group_replica_urls(replica_urls, &rollups)?;
+                zone.wallet_processes = Some(WalletProcesses::start(replica_urls, cuts, zone_count)?);
+            }
+            Ok(zone)
+        };
         Ok(Self {
             workload,
             signer: Signer { network, wallets },
-            chains: chains.collect(),
+            chains: ClientZone::new(0, network, Route::for_direct_url).chains,
             history: HistoryPlan::generate(workload)?,
-            wallet_processes: (workload.client.protocol == Protocol::Wallet)
-                .then(|| WalletProcesses::start(group_replica_urls(replica_urls, &rollups)?))
-                .transpose()?,
+            zones: (0..zone_count).map(create_zone).collect::<Result<_>>()?,
         })
+    }
+
+    /// Returns the ids of the wallet processes.
+    pub fn list_wallet_pids(&self) -> Vec<u32> {
+        self.zones.iter().flat_map(|zone| &zone.wallet_processes).flat_map(WalletProcesses::list_pids).collect()
     }
 
     /// Waits until every replica that the wallets use is ready.
     pub async fn wait_for_replicas(&self) -> Result<()> {
-        let Some(processes) = &self.wallet_processes else { return Ok(()) };
+        let Some(processes) = &self.zones[0].wallet_processes else { return Ok(()) };
         for url in processes.replica_urls.values().flatten() {
             wait_for_endpoint(url).await?;
         }
@@ -105,8 +120,12 @@ impl<'a> Scenario<'a> {
         let history = if has_history_queries { self.history.clone() } else { HistoryPlan::default() };
         let light_client = LightClient::new(&self.signer.network.genesis)?;
         let queries =
-            tokio::spawn(history.run_queries(self.workload.clone(), self.chains.clone(), light_client, clock));
-        let mut record = crate::load::apply_load(self, schedule, clock).await?;
+            tokio::spawn(history.run_queries(self.workload.clone(), self.zones[0].chains.clone(), light_client, clock));
+        let parts = self.zones.iter().zip(schedule.split_by_zone(self.zones.len()));
+        let records = try_join_all(parts.map(|(zone, schedule)| crate::load::apply_load(self, zone, schedule, clock)));
+        let mut records = records.await?.into_iter();
+        let mut record = records.next().unwrap_or_default();
+        records.for_each(|other| record.merge(other));
         record.merge(queries.await?);
         Ok(record)
     }

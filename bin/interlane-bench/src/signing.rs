@@ -200,6 +200,7 @@ pub fn build_call(to: Address, value: U256, input: Vec<u8>, execution_gas: u64) 
 }
 
 /// A schedule with its transactions, which are signed before the run so that signing takes no CPU from the nodes.
+#[derive(Default)]
 pub struct SignedSchedule {
     pub operations: Vec<OperationRecord>,
     /// By operation index.
@@ -231,6 +232,26 @@ impl SignedSchedule {
     /// Signs the operations that have a deadline, for a warm-up that ends at `origin_unix_ms`.
     pub fn sign_messages(&mut self, signer: &Signer, origin_unix_ms: u64) {
         self.sign_selected(signer, origin_unix_ms, |_, operation| !operation.kind.is_local());
+    }
+
+    /// Returns the operations of each of `zone_count` zones. Wallet `i` of a chain is in zone `i mod zone_count`.
+    pub fn split_by_zone(self, zone_count: usize) -> Vec<Self> {
+        if zone_count == 1 {
+            return vec![self];
+        }
+        let mut parts = Vec::from_iter((0..zone_count).map(|_| Self::default()));
+        let move_operation = |(entry, transaction): (OperationRecord, Bytes)| {
+            let zone = entry.operation.sender_index as usize % zone_count;
+            parts[zone].operations.push(entry);
+            parts[zone].transactions.push(transaction);
+            (zone, parts[zone].operations.len() - 1)
+        };
+        let locations = Vec::from_iter(self.operations.into_iter().zip(self.transactions).map(move_operation));
+        for extra in self.extras {
+            let (zone, operation_index) = locations[extra.operation_index];
+            parts[zone].extras.push(ExtraSubmission { operation_index, ..extra });
+        }
+        parts
     }
 
     fn sign_selected(

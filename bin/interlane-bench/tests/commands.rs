@@ -87,6 +87,32 @@ async fn partitions_a_leader_and_an_operator_while_wallets_poll() {
 }
 
 #[tokio::test]
+async fn delays_links_between_zones_for_both_kinds_of_client_through_a_partition() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    for protocol in ["--set=client.protocol=batch", "--set=client.protocol=wallet"] {
+        let arguments = [
+            ["run", WORKLOAD, "--report=report.json", "--node-program", PROGRAM, protocol].as_slice(),
+            &["--set=topology.zones=2", "--set=network={rtt_ms=[[0, 60], [60, 0]], jitter_ms=4}"],
+            &["--set=faults=[{name='cut', at_s=1, duration_s=2, role='operator', target='all', action='partition'}]"],
+        ]
+        .concat();
+        let output = run_program(directory.path(), &arguments).await;
+        let report: Value = files::read_json(&directory.path().join("report.json")).expect("the run did not finish");
+        // How far a round trip exceeds the stated one depends on the machine's speed.
+        let checks = report["checks"].as_array().unwrap().iter().filter(|check| check["level"] != "goal");
+        let mut misses = checks.filter(|check| check["status"] != "passed" && check["name"] != "field:network.rtt_ms");
+        assert_eq!(misses.next(), None, "{output:?}");
+
+        let links = &report["links"];
+        assert!(links["round_trips"][0]["achieved_ms"]["p50"].as_f64() >= Some(60.0), "{links}");
+        assert!(links["peer_bytes"].as_u64() > Some(0) && links["client_bytes"].as_u64() > Some(0), "{links}");
+        // Each of a payment's two chains needs a round trip for its batch or attestations, and one for consensus.
+        let latency_ms = report["latency_ms"]["cross"]["p50"].as_f64().unwrap();
+        assert!(latency_ms >= report["cross_floor_ms"].as_f64().unwrap() + 120.0, "{latency_ms}");
+    }
+}
+
+#[tokio::test]
 async fn wallets_read_every_outcome_through_faults() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let arguments =

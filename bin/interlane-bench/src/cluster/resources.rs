@@ -6,6 +6,8 @@ use std::ops::Range;
 use interlane_rpc_types::Role;
 use serde::Serialize;
 
+use crate::links::PROXY_THREAD_NAME;
+
 /// `USER_HZ`, the unit of times in `/proc`.
 const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
 const BYTES_PER_GIB: f64 = (1u64 << 30) as f64;
@@ -22,7 +24,9 @@ pub struct Usage {
 pub struct ResourceSample {
     pub time_us: i64,
     pub roles: BTreeMap<Role, Usage>,
+    /// With that of the proxies.
     pub client_cpu_s: f64,
+    pub proxy_cpu_s: f64,
     pub machine_cpu_s: f64,
 }
 
@@ -41,6 +45,8 @@ pub struct MeanCores {
     pub system: f64,
     pub by_role: BTreeMap<Role, f64>,
     pub load_generator: f64,
+    /// What delays the links between zones.
+    pub link_proxies: f64,
     /// Everything else on the machine. Figures from a run in which this is high are pessimistic.
     pub other_processes: f64,
 }
@@ -66,7 +72,13 @@ impl ResourceLog {
         }
         self.cpu_times_s.values().for_each(|&(role, cpu_s)| roles.entry(role).or_default().cpu_s += cpu_s);
         let wallet_cpu_s: f64 = wallet_pids.iter().filter_map(|&pid| Some(read_usage(pid)?.cpu_s)).sum();
-        self.samples.push(ResourceSample { time_us, roles, client_cpu_s: client.cpu_s + wallet_cpu_s, machine_cpu_s });
+        self.samples.push(ResourceSample {
+            time_us,
+            roles,
+            client_cpu_s: client.cpu_s + wallet_cpu_s,
+            proxy_cpu_s: read_proxy_cpu_s(),
+            machine_cpu_s,
+        });
     }
 
     /// Returns the CPU use between the first and the last sample of `window_us`.
@@ -81,10 +93,13 @@ impl ResourceLog {
             .map(|(role, usage)| (*role, (usage.cpu_s - get_first_cpu_s(role)) / interval_s))
             .collect();
         let system = by_role.values().sum();
-        let load_generator = (last.client_cpu_s - first.client_cpu_s) / interval_s;
-        let other_processes =
-            f64::max(0.0, (last.machine_cpu_s - first.machine_cpu_s) / interval_s - system - load_generator);
-        Some(MeanCores { system, by_role, load_generator, other_processes })
+        let link_proxies = (last.proxy_cpu_s - first.proxy_cpu_s) / interval_s;
+        let load_generator = (last.client_cpu_s - first.client_cpu_s) / interval_s - link_proxies;
+        let other_processes = f64::max(
+            0.0,
+            (last.machine_cpu_s - first.machine_cpu_s) / interval_s - system - load_generator - link_proxies,
+        );
+        Some(MeanCores { system, by_role, load_generator, link_proxies, other_processes })
     }
 
     /// Returns the peak memory of the roles that are `is_selected`.
@@ -95,13 +110,22 @@ impl ResourceLog {
 
 /// Reads the usage of the process `pid`.
 pub fn read_usage(pid: u32) -> Option<Usage> {
-    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-    // `utime` and `stime` are fields 14 and 15. Field 2, the parenthesized name, can contain spaces.
-    let cpu_s = sum_clock_ticks(stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2));
+    let cpu_s = parse_cpu_s(&std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?;
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
     let sizes = status.lines().filter(|line| line.starts_with("RssAnon:") || line.starts_with("RssShmem:"));
     let memory_kib: u64 = sizes.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum();
     Some(Usage { cpu_s, memory_bytes: memory_kib * 1024 })
+}
+
+fn read_proxy_cpu_s() -> f64 {
+    let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
+    let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
+    stats.filter(|stat| stat.contains(PROXY_THREAD_NAME)).filter_map(|stat| parse_cpu_s(&stat)).sum()
+}
+
+fn parse_cpu_s(stat: &str) -> Option<f64> {
+    // `utime` and `stime` are fields 14 and 15. Field 2, the parenthesized name, can contain spaces.
+    Some(sum_clock_ticks(stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2)))
 }
 
 /// Returns how many bytes the process `pid` has read from a disk, not from the page cache.

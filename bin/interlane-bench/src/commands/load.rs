@@ -72,7 +72,7 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
         || Wallets::derive(&workload),
     );
-    let scenario = Scenario::new(&workload, &network, &wallets, &arguments.replicas.urls, str::to_owned)?;
+    let scenario = Scenario::new(&workload, &network, &wallets, &arguments.replicas.urls, None)?;
     let mut schedule = SignedSchedule::sign_local_operations(schedule?, &scenario.signer);
     eprintln!("signed {} operations", schedule.operations.len());
     let hello = ClientHello {
@@ -116,7 +116,8 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
         .iter()
         .map(|fault| FaultReport::for_skipped_fault(fault, "the runner did not start the nodes"))
         .collect();
-    let mut skipped_fields = Vec::from_iter(workload.network.is_impaired().then_some("network"));
+    let mut skipped_fields = workload.network.list_packet_fields();
+    skipped_fields.extend(workload.network.has_delay().then_some("network.rtt_ms"));
     skipped_fields.extend(workload.hardware.state_memory_mib.map(|_| "hardware.state_memory_mib"));
     skipped_fields.extend((workload.hardware.state_page_cache == Some(false)).then_some("hardware.state_page_cache"));
     let mut measurements =

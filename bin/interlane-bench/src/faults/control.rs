@@ -1,13 +1,14 @@
 //! A node that misbehaves on request. It runs the product's services, and reads its faults from a file beside its
 //! configuration.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
 use interlane_faults::{Liar, Lie};
 use interlane_launcher::local::LocalNode;
-use interlane_launcher::{NodeError, Services, run_node_with};
+use interlane_launcher::{NodeError, Services, files, run_node_with};
 use interlane_primitives::Genesis;
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +20,31 @@ use crate::workload::{Fault, FaultAction, LieMode};
 /// Starts the name of each counter of the false messages that a node has sent, or the transfers that it has held back.
 pub const FAULT_COUNTER_PREFIX: &str = "interlane_faults_";
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
+
+/// What a node reads once, at its start.
+#[derive(Default, Serialize, Deserialize)]
+pub struct StartOptions {
+    /// The address to connect to in place of each distant peer's.
+    pub proxy_addresses: BTreeMap<String, String>,
+    /// No fault will make it lie, so it needs no interceptors and no second feed of the base layer.
+    pub is_honest: bool,
+}
+
+impl StartOptions {
+    /// Stores the options of the node whose configuration is at `config_path`.
+    pub fn write(&self, config_path: &Path) -> Result<()> {
+        Ok(std::fs::write(Self::get_path(config_path), serde_json::to_vec(self)?)?)
+    }
+
+    fn read(config_path: &Path) -> Result<Self> {
+        let path = Self::get_path(config_path);
+        Ok(if path.exists() { files::read_json(&path)? } else { Self::default() })
+    }
+
+    fn get_path(config_path: &Path) -> PathBuf {
+        config_path.with_extension("start.json")
+    }
+}
 
 /// One fault that a node applies to itself.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -70,11 +96,14 @@ impl NodeControl {
 
 /// Runs the node at `config_path`, which is honest until a [`NodeControl`] is active.
 pub fn run_controlled_node(config_path: &Path) -> Result<()> {
+    let options = StartOptions::read(config_path)?;
     Ok(run_node_with(config_path, async |setup| {
         let (runtime, config_path) = (setup.network.runtime().clone(), config_path.to_owned());
         let genesis = setup.genesis.clone();
         let cuts = install_filter(&runtime);
-        let liar = Liar::install(&setup.network, genesis.clone()).map_err(NodeError::Genesis)?;
+        runtime.set_proxy_addresses(options.proxy_addresses);
+        let liar = (!options.is_honest).then(|| Liar::install(&setup.network, genesis.clone()));
+        let liar = liar.transpose().map_err(NodeError::Genesis)?;
         tokio::spawn(async move {
             loop {
                 let controls = read_controls(&config_path);
@@ -88,7 +117,9 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
                     _ => 0,
                 });
                 interlane_runtime::set_sync_delay_ms(sync_delays_ms.sum());
-                liar.set_lies(controls.iter().filter_map(|control| control.to_lie(&genesis)).collect());
+                if let Some(liar) = &liar {
+                    liar.set_lies(controls.iter().filter_map(|control| control.to_lie(&genesis)).collect());
+                }
                 cuts.send_replace(controls.into_iter().filter_map(|control| control.cut).collect());
                 tokio::time::sleep(POLL_INTERVAL).await;
             }

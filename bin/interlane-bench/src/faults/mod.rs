@@ -2,6 +2,7 @@
 
 mod base_observer;
 pub mod control;
+pub mod cpu_quota;
 mod partition;
 mod target;
 
@@ -16,13 +17,14 @@ use futures::future::{join_all, try_join_all};
 use interlane_launcher::local::LocalNetwork;
 use interlane_launcher::monitoring::fetch_readiness;
 use interlane_primitives::Fault as BaseFault;
-pub use partition::{ClientLinks, Cut};
+pub use partition::Cut;
 use rustix::process::Signal;
 use serde::Serialize;
 pub use target::is_candidate;
 
 use crate::clock::RunClock;
 use crate::cluster::{Cluster, ClusterNode, telemetry};
+use crate::links::Links;
 use crate::report::checks::CheckStatus;
 use crate::report::statistics::Figure;
 use crate::workload::{Fault, FaultAction, PartitionDirection, Workload};
@@ -71,7 +73,7 @@ pub struct FaultInjector<'a> {
     pub network: &'a LocalNetwork,
     pub cluster: &'a Cluster,
     pub base: &'a BaseObserver,
-    pub links: &'a ClientLinks,
+    pub links: &'a Links,
     pub clock: RunClock,
 }
 
@@ -86,6 +88,7 @@ impl FaultInjector<'_> {
         self.clock
             .sleep_until(match fault.action {
                 FaultAction::StaleDisk { snapshot_at_s } => snapshot_at_s,
+                FaultAction::LimitCpu { .. } => fault.at_s - cpu_quota::MEASUREMENT_DURATION_S,
                 _ => fault.at_s,
             })
             .await;
@@ -162,6 +165,13 @@ impl FaultInjector<'_> {
                 targets.iter().try_for_each(|node| node.limit_cores(Some(cores)))?;
                 end.await;
                 targets.iter().try_for_each(|node| node.limit_cores(None))?;
+            }
+            FaultAction::LimitCpu { cpu_ratio } => {
+                let result = tokio::select! {
+                    result = try_join_all(targets.iter().map(|node| cpu_quota::limit_cpu(node, cpu_ratio))) => result.map(drop),
+                    () = end => Ok(()),
+                };
+                targets.iter().try_for_each(|node| node.send_signal(Signal::CONT)).and(result)?;
             }
             FaultAction::Throttle { pause_ms, period_ms } => {
                 let result = tokio::select! {

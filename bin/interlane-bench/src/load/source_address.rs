@@ -8,24 +8,28 @@ use tokio::net::{TcpSocket, TcpStream};
 use crate::schedule::Operation;
 use crate::workload::Workload;
 
-/// The addresses of the clients that send batches. No two streams share one, and a sender keeps its address.
+/// The addresses of the clients that send batches. No two streams or zones share one, and a sender keeps its address.
 #[derive(Clone)]
 pub struct StreamAddresses {
+    zone_index: u8,
     /// By stream index.
     address_counts: Vec<u8>,
 }
 
 impl StreamAddresses {
-    /// Returns the addresses of the streams of `workload`.
-    pub fn new(workload: &Workload) -> Self {
-        Self { address_counts: workload.streams.iter().map(|stream| stream.address_count.unwrap_or(1)).collect() }
+    /// Returns the addresses of the streams of `workload` in the zone at `zone_index`.
+    pub fn new(workload: &Workload, zone_index: usize) -> Self {
+        Self {
+            zone_index: zone_index as u8,
+            address_counts: workload.streams.iter().map(|stream| stream.address_count.unwrap_or(1)).collect(),
+        }
     }
 
     /// Returns the address of the client that sends `operation`.
     pub fn get_address(&self, operation: &Operation) -> Ipv4Addr {
         let address_index =
             operation.sender_index % u32::from(self.address_counts[usize::from(operation.stream_index)]);
-        Ipv4Addr::new(127, 1, operation.stream_index, address_index as u8 + 1)
+        Ipv4Addr::new(127, self.zone_index + 1, operation.stream_index, address_index as u8 + 1)
     }
 }
 

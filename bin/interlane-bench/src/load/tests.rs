@@ -98,7 +98,7 @@ fn create_dispatcher<'a>(signer: &'a Signer, workload: &Workload) -> (Dispatcher
     schedule.sign_messages(signer, 0);
     let (sender, batches) = unbounded();
     let senders = BatchSenders { queries: sender.clone(), transactions: vec![sender] };
-    let addresses = StreamAddresses::new(workload);
+    let addresses = StreamAddresses::new(workload, 0);
     let client = (ChainIndex(1), addresses.get_address(&schedule.operations[0].operation));
     let transport = Transport::for_batches(addresses, [(client, senders)].into());
     (Dispatcher::new(signer, workload.client, schedule, transport), batches)
@@ -247,7 +247,7 @@ async fn requests_return_to_the_first_endpoint_once_it_is_ready() {
 #[test]
 fn streams_share_no_source_address() {
     let addresses =
-        StreamAddresses::new(&load_workload("sustained-overload", &["streams.surge.address_count=3"]).unwrap());
+        StreamAddresses::new(&load_workload("sustained-overload", &["streams.surge.address_count=3"]).unwrap(), 0);
     let [background, surge] = [0, 1].map(|stream_index| {
         let create_operation = |sender_index| Operation { stream_index, sender_index, ..create_payment(0).operation };
         BTreeSet::from_iter((0..100).map(|sender_index| addresses.get_address(&create_operation(sender_index))))

@@ -46,7 +46,13 @@ pub fn evaluate_check(workload: &Workload, check: &Check, measurements: &Measure
     let [from_s, to_s] = check.window_s.unwrap_or([0.0, workload.duration_s]);
     let selection =
         Selection { workload, check, measurements, window_us: to_microseconds(from_s)..to_microseconds(to_s) };
-    let (value, status) = match selection.measure_groups() {
+    let mut values = selection.measure_groups();
+    if let Some(reference) = workload.checks.iter().find(|other| Some(&other.name) == check.relative_to.as_ref()) {
+        // A ratio to an infinite value would pass any maximum.
+        let divisor = evaluate_check(workload, reference, measurements).value.filter(|value| value.0.is_normal());
+        values = values.map(|values| values.iter().filter_map(|value| Some(value / divisor?.0)).collect());
+    }
+    let (value, status) = match values {
         None => (None, CheckStatus::NotRun),
         Some(values) if values.is_empty() => (None, CheckStatus::Inconclusive),
         Some(values) => {

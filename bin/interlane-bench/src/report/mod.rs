@@ -24,6 +24,7 @@ use crate::cluster::resources::{MeanCores, ResourceLog};
 use crate::cluster::state_limits::StateUsage;
 use crate::cluster::telemetry::StageLatency;
 use crate::faults::FaultReport;
+use crate::links::LinkReport;
 use crate::record::{ClientRecord, Counters, OperationRecord, OperationStatus, Violations};
 use crate::schedule::OperationKind;
 use crate::verification::AuditSummary;
@@ -40,6 +41,7 @@ pub struct Measurements {
     pub origin_unix_ms: u64,
     pub record: ClientRecord,
     pub resources: ResourceLog,
+    pub links: Option<LinkReport>,
     pub state_usage: Option<StateUsage>,
     pub crashes: Option<Vec<String>>,
     /// The nodes that were not ready after the drain, and the endpoints that could not be compared.
@@ -80,6 +82,7 @@ pub struct Report {
     peak_memory_gib_by_role: BTreeMap<Role, f64>,
     final_memory_gib_by_role: BTreeMap<Role, f64>,
     state: Option<StateUsage>,
+    links: Option<LinkReport>,
     stages: Vec<StageLatency>,
     faults: Vec<FaultReport>,
     crashes: Option<Vec<String>>,
@@ -97,7 +100,11 @@ impl Report {
         checks.extend(measurements.state_usage.iter().flat_map(StateUsage::evaluate_checks));
         let faults = measurements.faults.iter().map(|fault| (format!("fault:{}", fault.name), fault.status));
         let fields = measurements.skipped_fields.iter().map(|field| (format!("field:{field}"), CheckStatus::NotRun));
-        checks.extend(faults.chain(fields).map(|(name, status)| {
+        let delays = measurements.links.iter().map(|links| {
+            let status = if links.is_applied() { CheckStatus::Passed } else { CheckStatus::Inconclusive };
+            ("field:network.rtt_ms".to_owned(), status)
+        });
+        checks.extend(faults.chain(fields).chain(delays).map(|(name, status)| {
             let value = (status != CheckStatus::NotRun).then(|| Figure((status == CheckStatus::Passed).into()));
             CheckResult { name, level: Level::Coverage, value, status, metric: None, min: None, max: None }
         }));
@@ -141,6 +148,7 @@ impl Report {
             peak_memory_gib_by_role: process_counts.keys().filter_map(get_role_memory).collect(),
             final_memory_gib_by_role: process_counts.keys().filter_map(get_final_memory).collect(),
             state: measurements.state_usage,
+            links: measurements.links,
             process_counts,
             stages: measurements.stages,
             faults: measurements.faults,

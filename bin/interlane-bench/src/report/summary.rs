@@ -3,6 +3,7 @@
 use std::fmt;
 
 use super::Report;
+use crate::links::RoundTrip;
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -42,7 +43,17 @@ impl fmt::Display for Report {
             }
             writeln!(formatter, "{:18}{:6.2}{memory_gib:10.2}", "all nodes", cores.system)?;
             writeln!(formatter, "{:18}{:6.2}", "load generator", cores.load_generator)?;
+            if self.links.is_some() {
+                writeln!(formatter, "{:18}{:6.2}", "link proxies", cores.link_proxies)?;
+            }
             writeln!(formatter, "{:18}{:6.2}", "other processes", cores.other_processes)?;
+        }
+        if let Some(links) = &self.links {
+            writeln!(formatter, "\n{:16}{:>8}{:>8}{:>8}{:>8}", "round trip (ms)", "stated", "p50", "p99", "max")?;
+            for RoundTrip { zones: [first, second], rtt_ms, achieved_ms, .. } in &links.round_trips {
+                let Some(super::LatencySummary { p50, p99, max, .. }) = achieved_ms else { continue };
+                writeln!(formatter, "{:16}{rtt_ms:>8}{p50:>8}{p99:>8}{max:>8}", format!("zones {first} and {second}"))?;
+            }
         }
         if let Some(usage) = self.state.as_ref().and_then(|state| state.page_cache.as_ref()) {
             writeln!(

@@ -117,3 +117,20 @@ fn one_unanswered_request_fails_the_overload_workload() {
     measurements.record.counters.add(UNANSWERED_COUNTER, 1);
     assert_eq!(evaluate_check(&workload, check, &measurements).status, CheckStatus::Failed);
 }
+
+#[test]
+fn relative_check_divides_by_a_finite_value_of_another() {
+    let checks = "checks=[\
+        {name='first', level='goal', metric='cross_latency_ms', window_s=[0, 1], max=0},\
+        {name='second', level='required', metric='cross_latency_ms', window_s=[1, 2], relative_to='first', max=1.1}]";
+    let workload = load_workload("smoke", &[checks]).unwrap();
+    for (first, expected) in [
+        (execute_payment(0, 600), (Some(1.0), CheckStatus::Passed)),
+        (execute_payment(0, 500), (Some(1.2), CheckStatus::Failed)),
+        (create_payment(0), (None, CheckStatus::Inconclusive)),
+    ] {
+        let measurements = create_measurements(&[first, execute_payment(1000, 600)]);
+        let result = evaluate_check(&workload, &workload.checks[1], &measurements);
+        assert_eq!((result.value.map(|value| value.0), result.status), expected);
+    }
+}

@@ -11,6 +11,8 @@ pub struct Check {
     pub metric: Metric,
     pub min: Option<f64>,
     pub max: Option<f64>,
+    /// The name of the check by whose value this one's is divided.
+    pub relative_to: Option<String>,
     pub percentile: Option<f64>,
     pub window_s: Option<[f64; 2]>,
     pub streams: Option<Vec<String>>,

@@ -50,6 +50,7 @@ pub enum FaultAction {
     PowerLoss {},
     SlowDisk { iops: f64 },
     LimitCores { cores: usize },
+    LimitCpu { cpu_ratio: f64 },
     Throttle { pause_ms: u64, period_ms: u64 },
     DelayLink { delay_ms: u64 },
     SlowSync { delay_ms: u64 },

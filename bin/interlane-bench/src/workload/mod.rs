@@ -89,10 +89,15 @@ pub struct NetworkConditions {
 }
 
 impl NetworkConditions {
-    /// Returns whether any link is delayed, lossy or capped.
-    pub fn is_impaired(&self) -> bool {
-        self.rtt_ms.iter().flatten().chain([&self.jitter_ms, &self.loss_ratio]).any(|&value| value > 0.0)
-            || self.bandwidth_mbit_s.is_some()
+    /// Returns whether any link is delayed.
+    pub fn has_delay(&self) -> bool {
+        self.rtt_ms.iter().flatten().chain([&self.jitter_ms]).any(|&delay_ms| delay_ms > 0.0)
+    }
+
+    /// Returns the fields that are set, and that only separate machines can apply.
+    pub fn list_packet_fields(&self) -> Vec<&'static str> {
+        let loss = (self.loss_ratio > 0.0).then_some("network.loss_ratio");
+        loss.into_iter().chain(self.bandwidth_mbit_s.map(|_| "network.bandwidth_mbit_s")).collect()
     }
 }
 
@@ -218,6 +223,11 @@ impl Workload {
         overrides.apply_scaling(&mut workload)?;
         validation::validate_workload(&workload)?;
         Ok(workload)
+    }
+
+    /// Returns the number of zones that have clients of their own. Without delays, one stands for all.
+    pub fn count_client_zones(&self) -> usize {
+        if self.network.has_delay() { self.topology.zones } else { 1 }
     }
 
     /// Returns the number of stream wallets on each rollup.

@@ -78,7 +78,7 @@ impl Overrides {
             }
         }
         for check in &mut workload.checks {
-            if check.metric == Metric::FinalizedTps {
+            if check.metric == Metric::FinalizedTps && check.relative_to.is_none() {
                 check.min.iter_mut().chain(&mut check.max).for_each(|bound| *bound *= rate_scale);
             }
             times.extend(check.window_s.iter_mut().flatten().chain(&mut check.not_before_s));

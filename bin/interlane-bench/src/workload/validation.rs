@@ -8,8 +8,10 @@ use anyhow::{Context, Result, ensure};
 use interlane_primitives::limits::{MAX_ASSETS, MAX_CHAINS};
 
 use super::{Arrival, Check, Fault, FaultAction, LieMode, Metric, Stream, Workload};
+use crate::faults::cpu_quota::MEASUREMENT_DURATION_S;
 
 const TIME_RANGE_S: RangeInclusive<f64> = 0.0..=86_400.0;
+const DELAY_RANGE_MS: RangeInclusive<f64> = 0.0..=1000.0;
 const RATE_RANGE_TPS: RangeInclusive<f64> = 0.0..=1e7;
 
 pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
@@ -38,6 +40,7 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     check_range("assets.count", usize::from(workload.assets.count), 2..=MAX_ASSETS)?;
     check_range("assets.zipf_exponent", workload.assets.zipf_exponent, 0.0..=100.0)?;
     check_range("topology.zones", workload.topology.zones, 1..=64)?;
+    validate_delays(workload)?;
     check_rollups(workload, "topology.dedicated_rollups", &workload.topology.dedicated_rollups)?;
     check_range("client.retry_interval_ms", workload.client.retry_interval_ms, 1..=u32::MAX)?;
     check_range("client.backoff_multiplier", workload.client.backoff_multiplier, 1.0..=100.0)?;
@@ -60,6 +63,27 @@ pub(super) fn validate_workload(workload: &Workload) -> Result<()> {
     }
     for check in &workload.checks {
         validate_check(workload, check).with_context(|| format!("check {:?}", check.name))?;
+    }
+    Ok(())
+}
+
+fn validate_delays(Workload { network, topology, .. }: &Workload) -> Result<()> {
+    check_range("network.jitter_ms", network.jitter_ms, DELAY_RANGE_MS)?;
+    network.rtt_ms.iter().flatten().try_for_each(|&rtt_ms| check_range("network.rtt_ms", rtt_ms, DELAY_RANGE_MS))?;
+    if network.rtt_ms.iter().flatten().all(|&rtt_ms| rtt_ms == 0.0) {
+        return Ok(());
+    }
+    let (rows, zone_count) = (&network.rtt_ms, topology.zones);
+    ensure!(
+        rows.len() == zone_count && rows.iter().all(|row| row.len() == zone_count),
+        "network.rtt_ms must have {zone_count} rows of {zone_count} values, as topology.zones says"
+    );
+    for (first, second) in (0..zone_count).flat_map(|first| (0..first).map(move |second| (first, second))) {
+        let (forward_ms, backward_ms) = (rows[first][second], rows[second][first]);
+        ensure!(
+            forward_ms == backward_ms,
+            "network.rtt_ms must be symmetric, actual {forward_ms} and {backward_ms} between zones {first} and {second}"
+        );
     }
     Ok(())
 }
@@ -114,6 +138,10 @@ fn validate_fault(workload: &Workload, fault: &Fault) -> Result<()> {
             check_range("snapshot_at_s", snapshot_at_s, -workload.warmup_s..=fault.at_s)
         }
         FaultAction::LimitCores { cores } => check_range("cores", cores, 1..=1024),
+        FaultAction::LimitCpu { cpu_ratio } => {
+            check_range("at_s", fault.at_s, MEASUREMENT_DURATION_S - workload.warmup_s..=f64::INFINITY)?;
+            check_range("cpu_ratio", cpu_ratio, 0.01..=1.0)
+        }
         FaultAction::Throttle { pause_ms, period_ms } => {
             check_range("period_ms", period_ms, 2..=60_000)?;
             check_range("pause_ms", pause_ms, 1..=period_ms - 1)
@@ -140,6 +168,10 @@ fn validate_check(workload: &Workload, check: &Check) -> Result<()> {
     }
     for name in check.streams.iter().flatten() {
         ensure!(workload.streams.iter().any(|stream| stream.name == *name), "streams names no stream: {name:?}");
+    }
+    if let Some(name) = &check.relative_to {
+        let is_absolute = workload.checks.iter().any(|other| other.name == *name && other.relative_to.is_none());
+        ensure!(is_absolute, "relative_to must name a check that is not relative itself, actual {name:?}");
     }
     if check.metric == Metric::CatchUpS {
         let name = check.fault.as_ref().context("metric catch_up_s needs the field fault")?;

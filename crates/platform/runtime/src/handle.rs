@@ -1,6 +1,7 @@
 //! The [`Runtime`] handle.
 
 use std::{
+    collections::BTreeMap,
     io,
     path::{Path, PathBuf},
     sync::{
@@ -57,6 +58,7 @@ struct Inner {
     exit: ExitSignal,
     clock_offset_ms: AtomicI64,
     link_filter: OnceLock<LinkFilter>,
+    proxy_addresses: OnceLock<BTreeMap<String, String>>,
 }
 
 /// One process's access to time, tasks, randomness, sockets and storage. Clones are cheap and share everything.
@@ -96,6 +98,7 @@ impl Runtime {
             exit: ExitSignal::default(),
             clock_offset_ms: AtomicI64::new(0),
             link_filter: OnceLock::new(),
+            proxy_addresses: OnceLock::new(),
         }))
     }
 
@@ -127,6 +130,12 @@ impl Runtime {
     /// first call has an effect.
     pub fn set_link_filter(&self, filter: LinkFilter) {
         self.0.link_filter.get_or_init(|| filter);
+    }
+
+    /// Makes [`Runtime::connect`] open its TCP connections to each key of `proxy_addresses` at the value instead, to test
+    /// distant peers. Only the first call has an effect.
+    pub fn set_proxy_addresses(&self, proxy_addresses: BTreeMap<String, String>) {
+        self.0.proxy_addresses.get_or_init(|| proxy_addresses);
     }
 
     /// Completes `duration` after this call. Real timers have a resolution of 1 ms.
@@ -287,7 +296,12 @@ impl Runtime {
             Executor::Tokio { .. } => {
                 let create_link =
                     |filter: &LinkFilter| FilteredLink { filter: filter.clone(), address: address.into() };
-                Socket::connect_tcp(address, self.0.link_filter.get().map(create_link)).await
+                let proxy_address = self.0.proxy_addresses.get().and_then(|addresses| addresses.get(address));
+                Socket::connect_tcp(
+                    proxy_address.map_or(address, String::as_str),
+                    self.0.link_filter.get().map(create_link),
+                )
+                .await
             }
             #[cfg(feature = "simulation")]
             Executor::Simulated(process) => process.connect(address).await,

@@ -18,6 +18,7 @@ use tokio::net::TcpStream;
 use tokio::sync::{Semaphore, watch};
 
 use crate::faults::Cut;
+use crate::links::LinkDelay;
 use crate::load::source_address::connect_from;
 
 /// The headers of Node's `fetch`, between `host` and `content-length`.
@@ -40,10 +41,11 @@ pub struct Endpoint {
     authority: String,
     /// The request up to the value of `content-length`.
     request_prefix: String,
+    delay: LinkDelay,
 }
 
 impl Endpoint {
-    pub fn new(url: &str) -> Result<Self> {
+    pub fn new(url: &str, delay: LinkDelay) -> Result<Self> {
         let rest = url.strip_prefix("http://").context("wallets need RPC URLs that start with http://")?;
         let (authority, path) = rest.split_once('/').unwrap_or((rest, ""));
         let addresses = authority.to_socket_addrs().with_context(|| format!("cannot resolve {authority}"))?;
@@ -53,6 +55,7 @@ impl Endpoint {
                 .with_context(|| format!("{authority} has no address"))?,
             authority: authority.into(),
             request_prefix: format!("POST /{path} HTTP/1.1\r\nhost: {authority}\r\n{HEADERS}content-length: "),
+            delay,
         })
     }
 }
@@ -156,7 +159,10 @@ impl ConnectionPool {
             let is_new = idle.is_none();
             let mut stream = match idle {
                 Some(stream) => stream,
-                None => self.open_connection(route).await?,
+                None => {
+                    endpoint.delay.wait_for_trips(2).await;
+                    self.open_connection(route).await?
+                }
             };
             match exchange_request(&mut stream, &request).await {
                 Ok(response) => break (stream, response),
@@ -173,6 +179,7 @@ impl ConnectionPool {
     }
 
     async fn wait_for_link(&self, endpoint: &Endpoint, direction: TransferDirection) {
+        endpoint.delay.wait_for_trips(1).await;
         let is_open = |cuts: &Vec<Cut>| !cuts.iter().any(|cut| cut.blocks_transfer(&endpoint.authority, direction));
         if !is_open(&self.cuts.borrow()) {
             drop(self.cuts.subscribe().wait_for(is_open).await);

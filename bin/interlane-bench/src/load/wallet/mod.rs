@@ -18,7 +18,6 @@ use anyhow::{Context, Result};
 use futures::StreamExt;
 use futures::channel::mpsc::{UnboundedSender, unbounded};
 use interlane_primitives::Address;
-use interlane_rpc_types::{ChainEntry, NetworkFile};
 use parking_lot::Mutex;
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
@@ -32,6 +31,7 @@ pub use self::worker::run_worker;
 use super::Event;
 use super::endpoints::ChainEndpoints;
 use super::read_replicas::ReplicaUrls;
+use super::zone::{ClientZone, Route};
 use crate::clock::RunClock;
 use crate::faults::Cut;
 use crate::framing::Framed;
@@ -46,14 +46,17 @@ pub struct WalletProcesses {
     /// Wallets reach these rollups only through their replicas. Each process prefers another one.
     pub replica_urls: ReplicaUrls,
     /// The partitions between the clients and the nodes.
-    pub cuts: watch::Receiver<Vec<Cut>>,
+    cuts: watch::Receiver<Vec<Cut>>,
+    zone_count: usize,
 }
 
 impl WalletProcesses {
-    /// Starts one process for every two cores, and equally many for each replica of the rollup that has the most.
+    /// Starts the processes of one of `zone_count` zones: in all one for every two cores, and equally
+    /// many for each replica of the rollup that has the most.
     /// With half as many, the process of the busiest wallet needs more than its one core at the reference load.
-    pub fn start(replica_urls: ReplicaUrls) -> Result<Self> {
-        let process_count = (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 32);
+    pub fn start(replica_urls: ReplicaUrls, cuts: watch::Receiver<Vec<Cut>>, zone_count: usize) -> Result<Self> {
+        let process_count =
+            (std::thread::available_parallelism().map_or(1, usize::from) / 2).clamp(2, 32).div_ceil(zone_count);
         let process_count = process_count.next_multiple_of(replica_urls.values().map(Vec::len).fold(1, usize::max));
         let (mut children, mut sockets) = (Vec::new(), Vec::new());
         for _ in 0..process_count {
@@ -63,7 +66,7 @@ impl WalletProcesses {
             children.push(command.spawn().context("cannot start a wallet process")?);
             sockets.push(socket);
         }
-        Ok(Self { children, sockets: sockets.into(), replica_urls, cuts: watch::Sender::default().subscribe() })
+        Ok(Self { children, sockets: sockets.into(), replica_urls, cuts, zone_count })
     }
 
     /// Returns the ids of the processes.
@@ -71,23 +74,24 @@ impl WalletProcesses {
         self.children.iter().filter_map(Child::id).collect()
     }
 
-    /// Sets the processes up for one run. They obey partitions themselves, so they use the URLs of `network`.
+    /// Sets the processes up for one run in `zone`.
     pub fn connect(
         &self,
-        network: &NetworkFile,
-        chains: &[Arc<ChainEndpoints>],
+        ClientZone { routes, chains, .. }: &ClientZone,
         clock: RunClock,
         events: &mpsc::Sender<Event>,
         tasks: &mut JoinSet<()>,
     ) -> WalletSenders {
-        let list_urls = |chain: &ChainEntry, process_index| match self.replica_urls.get(&chain.chain_id) {
-            Some(urls) => urls.iter().cycle().skip(process_index).take(urls.len()).cloned().collect(),
-            None => chain.rpc_urls.clone(),
+        let list_routes = |chain: &ChainEndpoints, process_index| match self.replica_urls.get(&chain.chain_id) {
+            Some(urls) => {
+                urls.iter().cycle().skip(process_index).take(urls.len()).map(|url| Route::for_direct_url(url)).collect()
+            }
+            None => routes[usize::from(chain.chain.0)].clone(),
         };
         let create_setup = |process_index| Setup {
             origin_unix_ms: clock.origin_unix_ms,
-            chains: network.iter_chains().map(|chain| (chain.chain_id, list_urls(chain, process_index))).collect(),
-            target_connection_count: TARGET_CONNECTION_COUNT.div_ceil(self.children.len()),
+            chains: chains.iter().map(|chain| (chain.chain_id, list_routes(chain, process_index))).collect(),
+            target_connection_count: TARGET_CONNECTION_COUNT.div_ceil(self.children.len() * self.zone_count),
         };
         let mut queues = Vec::new();
         for (process_index, socket) in self.sockets.lock().drain(..).enumerate() {

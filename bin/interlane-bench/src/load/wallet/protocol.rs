@@ -6,14 +6,15 @@ use interlane_primitives::{Address, ChainId, ChainIndex, Hash};
 use crate::faults::Cut;
 use crate::load::polling::{Poll, PollResponse};
 use crate::load::submitter::Request;
+use crate::load::zone::Route;
 use crate::record::Counters;
 
 /// The first value that a wallet process receives.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Setup {
     pub origin_unix_ms: u64,
-    /// The id and the URLs of each chain, by index.
-    pub chains: Vec<(ChainId, Vec<String>)>,
+    /// The id and the endpoints of each chain, by index.
+    pub chains: Vec<(ChainId, Vec<Route>)>,
     /// Above this many connections, the process closes the one that has been idle longest.
     pub target_connection_count: usize,
 }

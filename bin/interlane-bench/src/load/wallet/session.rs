@@ -13,6 +13,7 @@ use tokio::time::sleep;
 use super::http::{ConnectionPool, Endpoint};
 use super::protocol::{Origin, Routing, Setup, WalletReport};
 use crate::clock::RunClock;
+use crate::load::zone::Route;
 
 const READ_RETRY_COUNT: u32 = 3;
 const FIRST_RETRY_DELAY: Duration = Duration::from_millis(150);
@@ -28,8 +29,8 @@ pub struct Environment {
 
 impl Environment {
     pub fn new(setup: &Setup) -> Result<Self> {
-        let resolve_chain = |(id, urls): &(ChainId, Vec<String>)| {
-            Ok((*id, urls.iter().map(|url| Endpoint::new(url)).collect::<Result<_>>()?))
+        let resolve_chain = |(id, routes): &(ChainId, Vec<Route>)| {
+            Ok((*id, routes.iter().map(|route| Endpoint::new(&route.url, route.delay)).collect::<Result<_>>()?))
         };
         Ok(Self {
             clock: RunClock::new(setup.origin_unix_ms),

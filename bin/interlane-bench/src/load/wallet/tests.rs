@@ -13,6 +13,7 @@ use tokio::net::{TcpListener, TcpStream};
 use super::protocol::{Origin, Payment, Setup};
 use super::session::{Environment, Session};
 use crate::load::polling::PolledStatus;
+use crate::load::zone::Route;
 
 /// What the server still expects, and what it has seen.
 #[derive(Default)]
@@ -68,7 +69,9 @@ async fn replay_exchanges(
 ) -> Replay {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap();
-    let chains = (0..2).map(|rollup| (ChainId(42001 + rollup), vec![format!("http://{address}/{rollup}")])).collect();
+    let chains = (0..2)
+        .map(|rollup| (ChainId(42001 + rollup), vec![Route::for_direct_url(&format!("http://{address}/{rollup}"))]))
+        .collect();
     let environment = Environment::new(&Setup { origin_unix_ms: 0, chains, target_connection_count }).unwrap();
     let replay = Arc::new(Mutex::new(Replay { exchanges: exchanges.to_vec(), ..Replay::default() }));
     let mut connections = tokio::task::JoinSet::new();
