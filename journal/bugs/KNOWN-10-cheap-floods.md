@@ -57,3 +57,5 @@ quorum, which can also keep the message's whole amount. Two bounds were analysed
 
 - Limiting a committed drain time by the declared gas of its input. The rollup receives its own fees, so it can order that gas within seconds.
 - Capping the price at a multiple of the minimum. A call of 8,000,000 gas fills a transaction at twice the price already, and above the cap floods would be cheap.
+
+**Closed in rules version 4** by a [price of forwarding](../decisions/forwarding-price.md). Both tests now pass.

@@ -9,3 +9,5 @@ Found by a model tester of KNOWN-10's fix, `38acfaf`, with `1-reward-of-forwarde
 
 **State.** Open, as a case of [KNOWN-10](KNOWN-10-cheap-floods.md), whose README row and expected failures cover it. Leaving the reward out of the load would only have
 completed a fix that was reverted for [STUCK-75](STUCK-75-forwarding-flood.md), so it was not built.
+
+**Closed in rules version 4** with [that issue](../decisions/forwarding-price.md). The test is `a_sender_that_forwards_its_fee_and_takes_the_reward_raises_the_price_only_by_what_the_chain_earns`.

@@ -163,15 +163,23 @@ impl BlockExecutor<'_> {
         if fee.amount == 0 {
             return;
         }
-        self.load_gas += fee.compute_load_gas(gateway.base_fee, outcome.computation_gas);
         gateway.flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee.amount, false);
-        // The call spends at most its gas limit at the message's price, which the reward excludes.
-        let mut kept_amount = fee.amount - outcome.sent_fees.amount;
-        if let Some(payee) = payee.filter(|&payee| !gateway.registry.is_precompile(payee)) {
-            let reward = fee.compute_reward(gateway.registry.fees.relayer_share_percent);
+        let (forwarded_amount, share_percent) = (outcome.sent_fees.amount, gateway.registry.fees.relayer_share_percent);
+        let payee = payee.filter(|&payee| !gateway.registry.is_precompile(payee));
+        let reward = payee.map_or(0, |_| fee.compute_reward(share_percent));
+        let earned_fee = match gateway.registry.rules_version.has(Feature::ForwardingPrice) {
+            true => fee.deduct_forwarded(forwarded_amount, reward, share_percent),
+            false => fee,
+        };
+        let [whole_gas, earned_gas] =
+            [fee, earned_fee].map(|fee| fee.compute_load_gas(gateway.base_fee, outcome.computation_gas));
+        self.load_gas += earned_gas;
+        self.forwarded_gas += whole_gas - earned_gas;
+        if let Some(payee) = payee {
             self.machine.credit_balance(Address::ZERO, payee, reward);
-            kept_amount -= reward;
         }
+        // The call spends at most its gas limit at the message's price, which the reward excludes.
+        let kept_amount = fee.amount - forwarded_amount - reward;
         self.machine.credit_balance(Address::ZERO, self.parent.0.context.fee_account, kept_amount);
     }
 

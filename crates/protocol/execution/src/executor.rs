@@ -92,6 +92,8 @@ pub(crate) struct BlockExecutor<'a> {
     receipt_leaves: Vec<Hash>,
     /// The gas that advances the drain time.
     pub load_gas: u64,
+    /// The gas of delivered calls whose fee has gone on to other chains.
+    pub forwarded_gas: u64,
     skipped: Vec<SkippedTransaction>,
     expected_supply_changes: SupplyChanges,
 }
@@ -133,6 +135,7 @@ impl<'a> BlockExecutor<'a> {
             receipts,
             receipt_leaves: Vec::new(),
             load_gas: 0,
+            forwarded_gas: 0,
             skipped: Vec::new(),
             expected_supply_changes,
         })
@@ -203,23 +206,14 @@ impl<'a> BlockExecutor<'a> {
     fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
         self.hash_new_receipts();
         let receipts_root = compute_list_root(&self.receipt_leaves);
-        let Self {
-            parent,
-            input,
-            has_open_escrow,
-            machine,
-            receipts,
-            load_gas,
-            skipped,
-            mut expected_supply_changes,
-            ..
-        } = self;
+        let load_gas = self.load_gas + self.machine.gateway().computation.get_gas();
+        self.machine.advance_forwarding_price(self.parent.header().drain_time(), load_gas, self.forwarded_gas);
+        let Self { parent, input, has_open_escrow, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
         let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
         expected_supply_changes.record_flows(&gateway.flows);
         supply_changes.check_against(&expected_supply_changes)?;
 
-        let load_gas = load_gas + gateway.computation.get_gas();
         let drain_time =
             gateway.registry.fees.advance_drain_time(parent.header().drain_time(), input.timestamp_ms, load_gas);
         let has_fees = gateway.registry.rules_version.has(Feature::BaseFees);

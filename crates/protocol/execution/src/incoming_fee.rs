@@ -39,6 +39,15 @@ impl IncomingFee {
         (Amount::from(load_gas) * paid_gas / message_gas) as u64
     }
 
+    /// Returns the part of the fee that the chain has earned, if its call has passed `forwarded_amount` on.
+    ///
+    /// The sender may be the relayer, so `reward` counts only up to `share_percent` of the result.
+    pub fn deduct_forwarded(self, forwarded_amount: Amount, reward: Amount, share_percent: u64) -> Self {
+        let remainder = self.amount - forwarded_amount;
+        let kept_with_share = U256::from(remainder - reward) * U256::from(100) / U256::from(100 - share_percent);
+        Self { amount: remainder.min(kept_with_share.saturating_to()), ..self }
+    }
+
     /// Returns the relayer's share. It excludes what the call can spend, so no outcome and no delay changes it.
     pub fn compute_reward(&self, share_percent: u64) -> Amount {
         let share = U256::from(self.amount) * U256::from(share_percent) / U256::from(100);

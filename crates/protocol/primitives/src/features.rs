@@ -79,6 +79,8 @@ define_features! {
         UncheckedEmergencyChanges,
     }
     V4 {
+        /// A fee that a call forwards raises the price of forwarding on that chain, and not its base fee.
+        ForwardingPrice,
     }
 }
 

@@ -4,6 +4,7 @@ use alloy_primitives::U256;
 use interlane_primitives::{Amount, ChainIndex, DrainTime, FeeParameters, GATEWAY_ADDRESS, Message};
 
 use super::balances::{read_slot, replace_slot};
+use super::forwarding_price::compute_send_cost;
 use super::precompile::{Failure, PrecompileCall};
 use crate::abi::IGateway;
 use crate::gas::compute_message_gas;
@@ -40,10 +41,11 @@ pub fn charge_message_fee(
         drain_times.binary_search_by_key(&destination, |&(chain, _)| chain).map_or(0, |index| drain_times[index].1);
     let base_fee = parameters.compute_base_fee(drain_time_ms, call.gateway.timestamp_ms);
     let amount = Amount::from(message_gas) * Amount::from(base_fee);
-    let (required_gas, available_gas) = (amount.div_ceil(gas_price), call.get_remaining_gas());
+    let cost = compute_send_cost(call.gateway, call.journal, amount);
+    let (required_gas, available_gas) = (cost.div_ceil(gas_price), call.get_remaining_gas());
     let gas = u64::try_from(required_gas).ok().filter(|&gas| gas <= available_gas);
     let gas = gas.ok_or_else(|| IGateway::InsufficientGasForFee {
-        fee: U256::from(amount),
+        fee: U256::from(cost),
         requiredGas: U256::from(required_gas),
         availableGas: U256::from(available_gas),
     })?;

@@ -4,6 +4,7 @@ mod balances;
 mod block_hashes;
 mod computation;
 mod database;
+mod forwarding_price;
 mod gateway;
 mod gateway_state;
 mod handler;

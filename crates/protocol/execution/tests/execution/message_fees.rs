@@ -177,9 +177,7 @@ fn a_delivered_call_pays_for_its_sends_out_of_its_own_fee() {
     }
 }
 
-// Expected to fail: KNOWN-10 in the README's known issues.
 #[test]
-#[should_panic(expected = "KNOWN-10")]
 fn a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid() {
     let mut network = create_network([100; 3]);
     let runner = network.deploy_runner(B);
@@ -192,12 +190,10 @@ fn a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid() {
     relay_for_reward(&mut network, B, C);
     let backlogs = [B, C].map(|chain| get_backlog_gas(&network, chain));
     assert!(backlogs.iter().all(|gas| (1..=paid_gas).contains(gas)), "backlogs {backlogs:?}, paid_gas {paid_gas}");
-    assert!(backlogs.iter().sum::<u64>() <= paid_gas, "KNOWN-10: backlogs {backlogs:?} exceed paid_gas {paid_gas}");
+    assert!(backlogs.iter().sum::<u64>() <= paid_gas, "backlogs {backlogs:?} exceed paid_gas {paid_gas}");
 }
 
-// Expected to fail: KNOWN-10 in the README's known issues.
 #[test]
-#[should_panic(expected = "KNOWN-10")]
 fn hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_paid() {
     let mut network = create_network([100; 3]);
     let [runner_b, runner_c] = [B, C].map(|chain| network.deploy_runner(chain));
@@ -213,7 +209,7 @@ fn hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_pa
     }
     relay_for_reward(&mut network, C, B);
     let backlog_gas = get_backlog_gas(&network, B);
-    assert!(backlog_gas <= paid_gas, "KNOWN-10: backlog_gas {backlog_gas} exceeds paid_gas {paid_gas}");
+    assert!(backlog_gas <= paid_gas, "backlog_gas {backlog_gas} exceeds paid_gas {paid_gas}");
 }
 
 /// Returns a call of a new contract on B that spends most of its 2,000,000 gas on the fee of a message to C.
@@ -226,9 +222,8 @@ fn create_forwarding_call(network: &mut Network) -> sendCall {
     sendCall { recipient, gasLimit: 2_000_000, ..create_payment(B, TOKEN, 0) }
 }
 
-/// A call takes its whole gas limit of the delivery window, so a flood of them must raise the price.
 #[test]
-fn a_call_that_forwards_its_fee_counts_in_the_load_with_its_whole_gas_limit() {
+fn before_version_4_a_call_that_forwards_its_fee_counts_in_the_load_with_its_whole_gas_limit() {
     for version in [RulesVersion::V2, RulesVersion::V3] {
         let mut network = Network::with_rules(version);
         let call = create_forwarding_call(&mut network);
@@ -237,6 +232,69 @@ fn a_call_that_forwards_its_fee_counts_in_the_load_with_its_whole_gas_limit() {
         let backlog_gas = get_backlog_gas(&network, B);
         assert!((2_000_000..2_100_000).contains(&backlog_gas), "backlog_gas {backlog_gas} under {version:?}");
     }
+}
+
+#[test]
+fn a_sender_that_forwards_its_fee_and_takes_the_reward_raises_the_price_only_by_what_the_chain_earns() {
+    let mut network = create_network([100; 3]);
+    let call = sendCall { payload: vec![1; 12_000].into(), ..create_forwarding_call(&mut network) };
+    network.send_message(A, call);
+    let (receipts, [kept_amount, reward]) = relay_for_reward(&mut network, A, B);
+    assert_eq!(receipts[0].sent_messages.len(), 1);
+    assert!(reward > 2 * kept_amount, "reward {reward}, kept_amount {kept_amount}");
+    // The relayer's usual share counts too.
+    let (backlog_gas, earned_gas) = (Amount::from(get_backlog_gas(&network, B)), kept_amount / 90);
+    assert!((earned_gas..earned_gas * 101 / 100).contains(&backlog_gas), "{backlog_gas} for earned_gas {earned_gas}");
+}
+
+/// Sends B about `load_factor` times its target for `second_count` seconds, in calls that forward what they can.
+///
+/// Returns B's base fee, the share of the last call's fee that it forwarded in percent, and what B has earned.
+fn run_forwarding_flood(version: RulesVersion, load_factor: f64, second_count: u64) -> (u64, Amount, Amount) {
+    const GAS_LIMIT: u64 = 2_000_000;
+    let mut network = Network::with_rules(version);
+    network.fee_cap = 1 << 40;
+    [A, C].into_iter().for_each(|chain| change_fees(&mut network, chain, 100, 1_000_000_000));
+    change_fees(&mut network, B, 100, (GAS_LIMIT as f64 / load_factor) as u64);
+    // The code passes its payload to the gateway, and returns its own input's selector.
+    let code = hex!("365f5f37" "5f5f60443560240180360390" "5f6177865af1" "5f3560e01c60e01b5f5260205ff3");
+    let recipient = network.deploy_code(B, &code);
+    let (mut forwarded_gas, mut share_percent, mut earned_amount) = (1_900_000, 0, 0);
+    for _ in 0..second_count {
+        network.timestamp_ms += 1_000;
+        network.finalize_header();
+        let price = network.states[&B].header().base_fee();
+        let gas_limit = (forwarded_gas * price / 100).min(MAX_MESSAGE_GAS);
+        let payload = sendCall { gasLimit: gas_limit, ..create_payment(C, TOKEN, 0) }.abi_encode().into();
+        let call = sendCall { recipient, gasLimit: GAS_LIMIT, payload, ..create_payment(B, TOKEN, 0) };
+        let transaction = UnsignedTransaction { priority_fee: price.into(), ..create_send(&network, &call) };
+        let fee = network.execute_transaction(transaction).sent_messages[0].message.get_fee();
+        let (receipts, earnings) = relay_for_reward(&mut network, A, B);
+        earned_amount += earnings[0] + earnings[1];
+        match receipts[0].sent_messages.first() {
+            Some(sent) => share_percent = sent.message.get_fee() * 100 / fee,
+            None => forwarded_gas = forwarded_gas * 9 / 10,
+        }
+        network.blocks.clear();
+    }
+    (network.states[&B].header().base_fee(), share_percent, earned_amount)
+}
+
+#[test]
+fn forwarding_below_the_target_costs_nothing_extra() {
+    let [old, new] = [RulesVersion::V3, RulesVersion::NEWEST].map(|version| run_forwarding_flood(version, 0.9, 120));
+    assert_eq!((new, new.0), (old, 100));
+    assert!(new.1 >= 90, "{} percent were forwarded", new.1);
+}
+
+/// A call takes its whole gas limit of the delivery window, so a flood of them must not last at a constant cost.
+#[test]
+fn a_flood_of_forwarding_calls_must_pay_the_chain_and_then_raises_its_price() {
+    let [first, second, third] =
+        [100, 200, 300].map(|seconds| run_forwarding_flood(RulesVersion::NEWEST, 1.9, seconds));
+    assert!(first.1 < 50 && third.1 < first.1, "forwarded shares: {first:?}, {third:?}");
+    assert!(second.0 > 100 && third.0 > 2 * second.0, "base fees: {second:?}, {third:?}");
+    assert!(third.2 - second.2 > 2 * (second.2 - first.2), "earnings: {first:?}, {second:?}, {third:?}");
 }
 
 #[test]
