@@ -7,6 +7,7 @@
 mod adapter;
 mod application;
 mod backfill_requests;
+mod catch_up;
 mod certificate;
 mod engine;
 mod entry;
@@ -145,6 +146,7 @@ impl Log {
             transfer.serve_peers();
             let marshal = engine::start_engine(network, config, application, progress.clone(), store).await?;
             tip_sync::start_tip_sync(&transfer, &marshal);
+            catch_up::start_catch_up(&transfer, &marshal);
             let repair = Repair::start(transfer.clone(), keeps_all_entries, copied_index);
             Ok(Self { marshal, progress, transfer, repair, certification_timeout })
         })
@@ -263,7 +265,7 @@ impl Log {
         Ok(())
     }
 
-    /// Deletes the whole sections below `index`, except the newest few entries and those that
+    /// Deletes the oldest few of the whole sections below `index`, except the newest few entries and those that
     /// [`Self::find_certified_entry`] needs for `index`.
     pub fn prune_below(&self, index: u64) {
         let index = index.saturating_sub(MAX_CERTIFICATE_DISTANCE);

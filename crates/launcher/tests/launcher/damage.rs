@@ -375,6 +375,34 @@ fn a_validator_is_not_ready_until_it_has_replaced_damaged_data_that_its_start_do
 }
 
 #[test]
+fn a_validator_is_ready_before_it_reads_its_old_entries_and_then_replaces_a_damaged_one() {
+    Simulation::run(1, |simulation| async move {
+        let mut cluster = Cluster::start(simulation.clone(), None).await;
+        // The start check reads the newest 8,192 entries at most.
+        for _ in 0..3 {
+            cluster.run_for(Duration::from_secs(140)).await;
+        }
+        let read_length = |cluster: &Cluster| {
+            let directory = cluster.processes[0].runtime.open_data_directory().unwrap();
+            directory.find_file_length(&BLOCK_VALUES["data/".len()..]).unwrap()
+        };
+        let initial_length = read_length(&cluster);
+        cluster.restart_with_damage(0, BLOCK_VALUES, &FLIP);
+        cluster.wait_until(|cluster| cluster.get_readiness(0).is_ok()).await;
+        assert_eq!(read_length(&cluster), initial_length);
+
+        // The replacement is appended.
+        cluster.wait_until(|cluster| read_length(cluster) > initial_length).await;
+        cluster.assert_all_recover("old entry").await;
+        let key = Some(cluster.keys.validators[1].clone());
+        let network = Network::from_genesis(simulation.runtime(), &cluster.keys.genesis, key);
+        let request = GetLogEntries { indexes: Vec::from_iter(1..=64), includes_blocks: true };
+        let entries = network.call(cluster.keys.genesis.validators[0], &request, TIMEOUT).await.unwrap();
+        assert_eq!(entries.iter().flat_map(|entry| &entry.block).count(), 64);
+    });
+}
+
+#[test]
 fn the_only_validator_without_retention_keeps_its_log_when_a_recent_entry_is_damaged() {
     Simulation::run(1, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone(), Some(1000)).await;

@@ -13,13 +13,13 @@ use commonware_consensus::types::Height;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::Handle;
 use commonware_storage::archive::Identifier;
-use commonware_storage::rmap::RMap;
 use interlane_runtime::Runtime;
 
 use super::storage::retry_while_refused;
+use crate::catch_up::MARSHAL_FETCH_DISTANCE;
 use crate::certificate::{Finalization, Scheme};
 use crate::entry::Entry;
-use crate::store::{Archive, ArchivedValue, EntryStore};
+use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
 
 #[derive(Clone)]
 pub(crate) struct MarshalArchive {
@@ -31,7 +31,7 @@ pub(crate) struct MarshalArchive {
 /// Returns the index that `select_index` chooses, after leaving out each choice whose value proves damaged.
 fn find_intact_index<V: ArchivedValue>(
     archive: &Archive<V>,
-    select_index: impl Fn(&RMap) -> Option<u64>,
+    select_index: impl Fn(&IndexSet) -> Option<u64>,
 ) -> Option<u64> {
     loop {
         let index = select_index(&archive.lock_indexes())?;
@@ -114,12 +114,14 @@ impl Blocks for MarshalArchive {
     }
 
     fn missing_items(&self, start: Height, max: usize) -> Vec<Height> {
-        self.store.entries.lock_indexes().missing_items(start.get(), max).into_iter().map(Height::new).collect()
+        let last_index = self.store.entries.lock_indexes().last_index().unwrap_or(0);
+        let first_index = start.get().max(last_index.saturating_sub(MARSHAL_FETCH_DISTANCE));
+        self.store.entries.iter_gaps(first_index..=last_index).flatten().take(max).map(Height::new).collect()
     }
 
     fn next_gap(&self, value: Height) -> (Option<Height>, Option<Height>) {
-        let next_start = find_intact_index(&self.store.entries, |indexes| indexes.next_gap(value.get()).1);
-        let (current_end, _) = self.store.entries.lock_indexes().next_gap(value.get());
+        let next_start = find_intact_index(&self.store.entries, |indexes| indexes.find_next_gap(value.get()).1);
+        let (current_end, _) = self.store.entries.lock_indexes().find_next_gap(value.get());
         (current_end.map(Height::new), next_start.map(Height::new))
     }
 
@@ -163,14 +165,14 @@ impl Certificates for MarshalArchive {
     }
 
     fn last_index(&self) -> Option<Height> {
-        find_intact_index(&self.store.certificates, RMap::last_index).map(Height::new)
+        find_intact_index(&self.store.certificates, IndexSet::last_index).map(Height::new)
     }
 
     /// Marshal's start reads the newest listed certificate at or below its processed height, which only it knows. That
     /// merely repeats a round from its own metadata, so nothing is listed until the newest values have been verified.
     fn ranges_from(&self, from: Height) -> impl Iterator<Item = (Height, Height)> {
         let (synced_index, indexes) = (*self.store.get_required_range().end(), self.store.certificates.lock_indexes());
-        let ranges = indexes.iter_from(from.get()).take_while(|&(&first, _)| first <= synced_index);
-        Vec::from_iter(ranges.map(|(&first, &last)| (Height::new(first), Height::new(last)))).into_iter()
+        let ranges = indexes.iter_from(from.get()).take_while(|range| range.start <= synced_index);
+        Vec::from_iter(ranges.map(|range| (Height::new(range.start), Height::new(range.end - 1)))).into_iter()
     }
 }

@@ -10,16 +10,26 @@ use std::sync::Arc;
 use commonware_codec::{Codec, Decode, Read};
 use commonware_cryptography::Digestible;
 use commonware_cryptography::sha256::Digest;
-use commonware_storage::rmap::RMap;
 use interlane_runtime::{Directory, is_resource_error};
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 
+use super::checkpoint::Checkpoint;
+use super::index_set::IndexSet;
 use super::migration::convert_key_files;
-use super::section::{CHECKSUM_BYTES, Section, Slot, format_file_name, get_section_start, list_sections, read_slots};
+use super::section::{
+    CHECKSUM_BYTES, Section, Slot, contains_section, format_file_name, get_section_start, list_sections, read_slots,
+};
+use crate::ENTRIES_PER_SECTION;
 use crate::certificate::Finalization;
 use crate::entry::{Entry, MAX_ENTRY_BYTES};
 
 const MAX_OPEN_SECTIONS: usize = 16;
+/// The newest this many sections are always active.
+const NEWEST_SECTION_COUNT: usize = 8;
+/// A repair or a catch-up writes older sections too.
+const MAX_ACTIVE_SECTIONS: usize = 16;
+/// Bounds one call of [`Archive::remove_sections_below`], for which consensus waits.
+const MAX_REMOVED_SECTIONS: usize = 16;
 /// An encoded entry starts with its length, as a variable-length integer.
 const MAX_LENGTH_PREFIX_BYTES: usize = 5;
 
@@ -54,21 +64,38 @@ fn get_key(digest: &Digest) -> [u8; 8] {
 #[derive(Default)]
 struct State {
     /// The indexes whose values are not known to be damaged.
-    indexes: RMap,
-    /// Candidates for [`Archive::find_value`], if the archive supports it.
+    indexes: IndexSet,
+    /// See [`Checkpoint`].
+    active_sections: BTreeSet<u64>,
+    first_section: u64,
+    /// Candidates for [`Archive::find_value`] in the active sections, if the archive supports it.
     keys: Option<BTreeSet<([u8; 8], u64)>>,
     /// The most recently used one is first.
     open_sections: VecDeque<Arc<Section>>,
     unsynced_sections: BTreeMap<u64, Arc<Section>>,
+    /// The sections of the sync that is running or has failed.
+    syncing_sections: BTreeSet<u64>,
     damage_count: u64,
 }
 
 impl State {
     fn insert_index(&mut self, index: u64, key: [u8; 8]) {
         self.indexes.insert(index);
-        if let Some(keys) = &mut self.keys {
+        if let Some(keys) = self.keys.as_mut().filter(|_| self.active_sections.contains(&get_section_start(index))) {
             keys.insert((key, index));
         }
+    }
+
+    fn set_active_sections(&mut self, sections: BTreeSet<u64>) {
+        if let Some(keys) = &mut self.keys {
+            keys.retain(|&(_, index)| sections.contains(&get_section_start(index)));
+        }
+        self.active_sections = sections;
+    }
+
+    fn create_checkpoint(&self, active_sections: BTreeSet<u64>) -> Checkpoint {
+        let first_section = self.first_section.min(active_sections.first().copied().unwrap_or(u64::MAX));
+        Checkpoint { ranges: self.indexes.iter_from(0).collect(), active_sections, first_section }
     }
 }
 
@@ -84,11 +111,25 @@ impl<V: ArchivedValue> Archive<V> {
     /// Opens the archive. Only with `has_keys` does it find values by digest.
     pub fn open(directory: &Directory, codec_config: V::Cfg, has_keys: bool) -> io::Result<Self> {
         let directory = directory.clone().without_damage_reports();
-        convert_key_files(&directory, V::ARCHIVE_NAME)?;
-        let state = Mutex::new(State { keys: has_keys.then(BTreeSet::new), ..State::default() });
-        let archive = Self { directory, codec_config, has_sync_failed: Mutex::default(), state };
+        let stored_checkpoint = Checkpoint::read(&directory, V::ARCHIVE_NAME)?;
+        let mut state = State { keys: has_keys.then(BTreeSet::new), ..State::default() };
+        let mut starts;
+        if let Some(checkpoint) = &stored_checkpoint {
+            (state.indexes, state.first_section) = (checkpoint.collect_durable_indexes(), checkpoint.first_section);
+            state.active_sections = checkpoint.active_sections.clone();
+            starts = Vec::new();
+            for &start in &checkpoint.active_sections {
+                starts.extend(contains_section(&directory, V::ARCHIVE_NAME, start)?.then_some(start));
+            }
+        } else {
+            convert_key_files(&directory, V::ARCHIVE_NAME)?;
+            starts = list_sections(&directory, V::ARCHIVE_NAME, "values")?;
+            state.first_section = starts.first().copied().unwrap_or(0);
+            state.active_sections = starts.iter().rev().take(NEWEST_SECTION_COUNT).copied().collect();
+        }
+        let archive = Self { directory, codec_config, has_sync_failed: Mutex::default(), state: Mutex::new(state) };
         let mut state = archive.state.lock();
-        for start in list_sections(&archive.directory, V::ARCHIVE_NAME, "values")? {
+        for &start in &starts {
             let slots = read_slots(&archive.directory, V::ARCHIVE_NAME, start)?;
             let section = archive.open_section(&mut state, start)?;
             // Marshal assumes that whatever it finds at its start is durable.
@@ -101,8 +142,36 @@ impl<V: ArchivedValue> Archive<V> {
                 }
             }
         }
+        if stored_checkpoint.is_none() && !starts.is_empty() {
+            state.create_checkpoint(state.active_sections.clone()).write(&archive.directory, V::ARCHIVE_NAME)?;
+        }
         drop(state);
         Ok(archive)
+    }
+
+    /// Makes the next start read the section of `index`, which the caller is about to change, instead of a synced one.
+    fn activate_section(&self, state: &mut State, index: u64) -> io::Result<()> {
+        let start = get_section_start(index);
+        if state.active_sections.contains(&start) {
+            return Ok(());
+        }
+        let mut sections = state.active_sections.clone();
+        let mut candidates = Vec::from_iter(sections.iter().rev().skip(NEWEST_SECTION_COUNT).copied());
+        candidates
+            .retain(|start| !state.unsynced_sections.contains_key(start) && !state.syncing_sections.contains(start));
+        // A catch-up writes neighbouring sections at the same time.
+        candidates.sort_by_key(|candidate| candidate.abs_diff(start));
+        while sections.len() >= MAX_ACTIVE_SECTIONS
+            && let Some(farthest) = candidates.pop()
+        {
+            sections.remove(&farthest);
+        }
+        sections.insert(start);
+        let checkpoint = state.create_checkpoint(sections);
+        checkpoint.write(&self.directory, V::ARCHIVE_NAME)?;
+        state.first_section = checkpoint.first_section;
+        state.set_active_sections(checkpoint.active_sections);
+        Ok(())
     }
 
     fn open_section(&self, state: &mut State, index: u64) -> io::Result<Arc<Section>> {
@@ -123,19 +192,24 @@ impl<V: ArchivedValue> Archive<V> {
     }
 
     /// Returns the stored indexes. Every other method waits until the guard is dropped.
-    pub fn lock_indexes(&self) -> MappedMutexGuard<'_, RMap> {
+    pub fn lock_indexes(&self) -> MappedMutexGuard<'_, IndexSet> {
         MutexGuard::map(self.state.lock(), |state| &mut state.indexes)
     }
 
+    /// Returns the first index of each section that may have unsynced values, and of a few others.
+    pub fn list_active_sections(&self) -> BTreeSet<u64> {
+        self.state.lock().active_sections.clone()
+    }
+
     pub fn contains_index(&self, index: u64) -> bool {
-        self.lock_indexes().get(index).is_some()
+        self.lock_indexes().contains(index)
     }
 
     /// Returns the runs of missing indexes in `range`, in increasing order.
     pub fn iter_gaps(&self, range: RangeInclusive<u64>) -> impl Iterator<Item = RangeInclusive<u64>> {
         let (mut next_index, last_index) = range.into_inner();
         std::iter::from_fn(move || {
-            let (run_end, next_run_start) = self.lock_indexes().next_gap(next_index);
+            let (run_end, next_run_start) = self.lock_indexes().find_next_gap(next_index);
             let first = run_end.map_or(next_index, |end| end + 1);
             let last = next_run_start.map_or(last_index, |start| last_index.min(start - 1));
             next_index = last + 1;
@@ -161,7 +235,7 @@ impl<V: ArchivedValue> Archive<V> {
     /// Returns the value at `index`, unless it is missing or damaged. It fails only if a resource is refused.
     pub fn read_value(&self, index: u64) -> io::Result<Option<V>> {
         let mut state = self.state.lock();
-        if state.indexes.get(index).is_none() {
+        if !state.indexes.contains(index) {
             return Ok(None);
         }
         let location =
@@ -179,8 +253,9 @@ impl<V: ArchivedValue> Archive<V> {
 
     fn mark_suspect(&self, index: u64) -> io::Result<()> {
         let (mut state, start) = (self.state.lock(), get_section_start(index));
-        state.indexes.remove(index, index);
+        state.indexes.remove(index..index + 1);
         state.damage_count += 1;
+        self.activate_section(&mut state, index)?;
         let section = self.open_section(&mut state, index)?;
         match section.read_slot(index) {
             // A write to part of an unreadable sector fails too, so the file is replaced.
@@ -197,7 +272,8 @@ impl<V: ArchivedValue> Archive<V> {
     pub fn insert_value(&self, index: u64, value: &V) -> io::Result<()> {
         let (key, bytes) = (get_key(&value.get_digest()), value.encode());
         let mut state = self.state.lock();
-        if state.indexes.get(index).is_none() {
+        if !state.indexes.contains(index) {
+            self.activate_section(&mut state, index)?;
             let section = self.open_section(&mut state, index)?;
             section.append_value(index, key, &bytes)?;
             state.unsynced_sections.insert(section.start, section);
@@ -212,32 +288,42 @@ impl<V: ArchivedValue> Archive<V> {
         if *has_failed {
             return Err(io::Error::other(format!("{}: an earlier sync has failed", self.directory.path().display())));
         }
-        let sections = std::mem::take(&mut self.state.lock().unsynced_sections);
-        sections.values().try_for_each(|section| section.sync()).inspect_err(|_| *has_failed = true)
+        let mut state = self.state.lock();
+        let sections = std::mem::take(&mut state.unsynced_sections);
+        state.syncing_sections = sections.keys().copied().collect();
+        drop(state);
+        sections.values().try_for_each(|section| section.sync()).inspect_err(|_| *has_failed = true)?;
+        self.state.lock().syncing_sections.clear();
+        Ok(())
     }
 
-    /// Deletes the sections that end below `index`.
+    /// Deletes the oldest few of the sections that end below `index`.
     pub fn remove_sections_below(&self, index: u64) -> io::Result<()> {
-        let starts = list_sections(&self.directory, V::ARCHIVE_NAME, "values")?;
-        for start in starts.into_iter().take_while(|&start| start < get_section_start(index)) {
-            let slots = read_slots(&self.directory, V::ARCHIVE_NAME, start)?;
+        let mut removed_count = 0;
+        while removed_count < MAX_REMOVED_SECTIONS {
             let mut state = self.state.lock();
-            state.indexes.remove(0, start + crate::ENTRIES_PER_SECTION - 1);
-            state.open_sections.retain(|section| section.start > start);
-            if let Some(keys) = &mut state.keys {
-                for (index, slot) in slots {
-                    keys.remove(&(slot.key, index));
-                }
+            let (start, end) = (state.first_section, state.first_section + ENTRIES_PER_SECTION);
+            if end > index {
+                break;
+            }
+            state.indexes.remove(0..end);
+            state.open_sections.retain(|section| section.start >= end);
+            if state.active_sections.contains(&start) {
+                let sections = state.active_sections.range(end..).copied().collect();
+                state.set_active_sections(sections);
             }
             drop(state);
+            removed_count += usize::from(contains_section(&self.directory, V::ARCHIVE_NAME, start)?);
             for kind in ["index", "values"] {
                 self.directory.remove_file(&format_file_name(V::ARCHIVE_NAME, kind, start))?;
             }
+            let mut state = self.state.lock();
+            state.first_section = state.active_sections.first().map_or(end, |&first| first.min(end));
         }
         Ok(())
     }
 
-    /// Returns the value of the entry whose header has the hash `digest`.
+    /// Returns the value of the entry whose header has the hash `digest`, if its section is active.
     pub fn find_value(&self, digest: &Digest) -> io::Result<Option<V>> {
         let candidates = (get_key(digest), 0)..=(get_key(digest), u64::MAX);
         let keys =
@@ -260,6 +346,7 @@ impl Archive<Entry> {
         let slots = read_slots(&self.directory, Entry::ARCHIVE_NAME, start)?;
         // The index file may have been replaced or deleted since it was opened.
         state.open_sections.retain(|section| section.start != start);
+        self.activate_section(&mut state, index)?;
         let section = self.open_section(&mut state, index)?;
         drop(state);
         let read_length = |offset: u64| {
@@ -288,7 +375,8 @@ impl Archive<Entry> {
             {
                 offsets.insert(get_end(&slot));
                 let mut state = self.state.lock();
-                if state.indexes.get(index).is_none() {
+                if !state.indexes.contains(index) {
+                    self.activate_section(&mut state, index)?;
                     section.write_slot(index, slot)?;
                     state.unsynced_sections.insert(section.start, section.clone());
                     state.insert_index(index, slot.key);

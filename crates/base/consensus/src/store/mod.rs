@@ -4,8 +4,12 @@
 //! `journal/bugs/LOSS-9-log-repair.md`.
 
 mod archive;
+mod checkpoint;
+mod index_set;
 mod migration;
 mod section;
+#[cfg(test)]
+mod tests;
 mod truncated;
 
 use std::io;
@@ -18,6 +22,7 @@ use interlane_runtime::{Directory, Runtime, SCAN_INTERVAL, Scan};
 use parking_lot::Mutex;
 
 pub(crate) use self::archive::{Archive, ArchivedValue};
+pub(crate) use self::index_set::IndexSet;
 use self::truncated::{TRUNCATED_DIRECTORY, read_truncated_values};
 use crate::adapter::LOG_DIRECTORY;
 use crate::certificate::Finalization;
@@ -121,6 +126,11 @@ impl EntryStore {
         self.get_pruned_index() + 1..=synced_index
     }
 
+    /// Returns the index of the entry that marshal waits for.
+    pub fn get_first_unsynced_index(&self) -> u64 {
+        self.synced_index.load(Ordering::SeqCst).max(self.get_pruned_index()) + 1
+    }
+
     /// Succeeds if no required entry is known to be missing. The error names the file of the first one.
     pub fn check_entries(&self) -> Result<(), String> {
         let mut gaps = self.entries.iter_gaps(self.get_required_range());
@@ -171,11 +181,12 @@ impl EntryStore {
         byte_count
     }
 
-    /// Reads the newest synced values and all later ones, which a power loss may have torn. It blocks on the disk.
+    /// Reads the newest synced values and the later ones that a power loss may have torn. It blocks on the disk.
     pub fn verify_newest_values(&self) {
         let required_range = self.get_required_range();
-        let last_index = self.entries.lock_indexes().last_index().unwrap_or(0);
-        self.verify_values(&mut (required_range.end() + 1..=last_index), usize::MAX);
+        let sections = &self.entries.list_active_sections() | &self.certificates.list_active_sections();
+        let indexes = sections.into_iter().flat_map(|start| start..start + crate::ENTRIES_PER_SECTION);
+        self.verify_values(&mut indexes.filter(|index| index > required_range.end()), usize::MAX);
         self.verify_values(&mut required_range.rev(), START_CHECK_BYTES);
     }
 

@@ -25,7 +25,7 @@ pub(super) struct Slot {
     pub offset: u64,
     /// Includes the checksum.
     pub length: u32,
-    /// A read of the value has failed, so each start reads it again before it counts as present.
+    /// A read of the value has failed, so a start that reads the slot reads it again before it counts as present.
     pub is_suspect: bool,
 }
 
@@ -66,6 +66,10 @@ pub(super) fn list_sections(directory: &Directory, archive: &str, kind: &str) ->
         (name == format_file_name(archive, kind, index)).then_some(index)
     };
     Ok(directory.list_files()?.into_iter().filter_map(parse_name).collect())
+}
+
+pub(super) fn contains_section(directory: &Directory, archive: &str, start: u64) -> io::Result<bool> {
+    directory.contains_entry(&format_file_name(archive, "values", start))
 }
 
 /// Returns the intact slots of the section at `start`, by log index. It replaces a file with an unreadable sector.

@@ -1,11 +1,12 @@
 //! Fetching missed entries over links of limited bandwidth.
 
+use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use interlane_network::Direction;
 use interlane_runtime::simulation::{LinkConfig, Simulation};
-use interlane_wire::log::BackfillMessage;
+use interlane_wire::log::{BackfillMessage, GetLogEntries};
 
 use crate::cluster::{Cluster, HOSTS};
 
@@ -111,6 +112,49 @@ fn peer_that_sends_only_unrequested_answers_delays_a_catch_up_by_one_backfill_ti
             }
             let duration = simulation.runtime().now() - start;
             assert!(duration < Duration::from_secs(35), "the catch-up took {duration:?}");
+        });
+    }
+}
+
+#[test]
+fn a_long_gap_is_fetched_in_ranges_even_without_certificates_or_a_running_log() {
+    const ENTRY_COUNT: u64 = 3000;
+    for has_certificates in [true, false] {
+        Simulation::run(1, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            simulation.kill_process(HOSTS[0]);
+            for index in 1..ENTRY_COUNT {
+                cluster.read_header(1, index).await;
+            }
+            let expected = cluster.read_header(1, ENTRY_COUNT).await;
+            simulation.kill_process(HOSTS[3]);
+            cluster.logs.remove(&3);
+            let message_count = Arc::new(AtomicUsize::new(0));
+            for peer in [1, 2] {
+                let count = message_count.clone();
+                cluster.networks[&peer].intercept_requests(Direction::Outgoing, move |_, message: BackfillMessage| {
+                    count.fetch_add(1, Ordering::Relaxed);
+                    Some(message)
+                });
+                cluster.networks[&peer].intercept_responses::<GetLogEntries>(
+                    Direction::Outgoing,
+                    move |_, mut entries| {
+                        entries
+                            .iter_mut()
+                            .filter(|entry| !has_certificates && entry.block.is_some())
+                            .for_each(|entry| entry.certificate = None);
+                        Some(entries)
+                    },
+                );
+            }
+            cluster.start_replica(0).await;
+            for index in 1..=ENTRY_COUNT {
+                cluster.read_header(0, index).await;
+            }
+            cluster.assert_committed(&expected).await;
+            cluster.wait_for_agreement().await;
+            let message_count = message_count.load(Ordering::Relaxed);
+            assert!(message_count < ENTRY_COUNT as usize / 2, "message_count is {message_count}");
         });
     }
 }
