@@ -163,9 +163,9 @@ fn a_keyspace_whose_last_writes_are_removals_does_not_keep_the_journals() {
     for cycle in 0..8 {
         let mut batch = WriteBatch::new();
         if cycle < 5 {
-            batch.insert(&queue, [cycle], []);
+            batch.insert(&queue, [1], []);
             store.commit(std::mem::take(&mut batch)).unwrap();
-            store.remove_range(&queue, [cycle]..=[cycle]).unwrap();
+            store.remove_range(&queue, [1]..=[1]).unwrap();
         }
         // About three journals.
         for _ in 0..200 {
