@@ -1,4 +1,4 @@
-# WRONG-64: the explorer's list for a recipient can omit a newer payment (open)
+# WRONG-64: the explorer's list for a recipient could omit a newer payment
 
 **Found by** a model tester of [WRONG-61's fix](WRONG-61-explorer-list-displaced.md). The program before that fix has it too.
 
@@ -7,12 +7,7 @@ delayed ones were delivered. Each showed in 2 of 2 runs. The page said that ther
 
 **Cause.** Nodes index a recipient only on delivery, so a destination's page has the latest deliveries. The explorer ranks by the time of sending, and has no order within a source block across destinations.
 
-**Options.** They were judged by reading; none was built.
+**Fix.** A step names its transaction's index in the block, and a destination's pages are read back to the oldest listed sending. [Wallet lists](../decisions/wallet-lists.md) has the options.
+The command line had both faults too.
 
-| Option | Objection |
-|---|---|
-| Rank received payments by their delivery | It lists the same payments in both cases |
-| Read a destination's pages until their deliveries are older than the list's oldest send | It ends the second case only, and after a relayer outage it reads the whole backlog |
-| Index recipients on the source too | A write for every payment, and existing history would lack it |
-
-**Test.** "Of payments to one recipient on two chains, the last ones are listed" is expected to fail. It covers the first case.
+**Tests.** "Of payments to one recipient on two chains, the last ones are listed", and "older payments that are delivered late do not displace a recipient's newest".

@@ -10,3 +10,4 @@
 It answered a return's hash with "no messages", and now shows the returned message.
 
 **Test.** The last test of `payment-lookups.test.ts` fills a segment of 32 MiB, so that every node really prunes. The earlier mock refused the destination's proofs too, and so never reached this case.
+The first versions took 70 s or hung, because a node answers from its recent index for a minute after the pruning, and longer on an idle chain. The test now restarts the nodes.

@@ -16,6 +16,7 @@ const NODE_FAILURE_CODES = [UNCONFIRMED_CODE, PRUNED_HISTORY_CODE, -32002, -3200
 const MEDIANS: Record<string, "lower" | "upper"> = {
   eth_blockNumber: "lower",
   eth_getTransactionCount: "lower",
+  eth_baseFee: "lower",
   eth_gasPrice: "lower",
   eth_maxPriorityFeePerGas: "lower",
   eth_estimateGas: "upper",

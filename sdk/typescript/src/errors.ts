@@ -2,8 +2,6 @@
 
 import type { Payment } from "./payment.js";
 
-const UNDERPRICED_PATTERN = /max fee per gas less than block base fee|a node dropped it: underpriced/;
-
 /** An answer does not prove what it claims. */
 export class VerificationError extends Error {
   override name = "VerificationError";
@@ -19,6 +17,15 @@ export class TimeoutError extends Error {
   override name = "TimeoutError";
 }
 
+/** The endpoints agree on a base fee above a transaction's fee cap. It can fall again. */
+export class UnderpricedError extends Error {
+  override name = "UnderpricedError";
+
+  constructor(feeCap: bigint, baseFee: bigint) {
+    super(`max fee per gas less than block base fee: max fee ${feeCap}, base fee ${baseFee}`);
+  }
+}
+
 function describePayment({ hash, nonce, chainId }: Payment): string {
   return `transaction ${hash ?? "of unknown hash"} with nonce ${nonce} on chain ${chainId}`;
 }
@@ -32,9 +39,10 @@ export class PaymentUnresolvedError extends TimeoutError {
     cause?: unknown,
   ) {
     const reason = cause instanceof Error ? ` (${"details" in cause ? cause.details : cause.message})` : "";
-    const advice = UNDERPRICED_PATTERN.test(reason)
-      ? "its fee cap is below the base fee, so pass error.payment to cancelPayment, and send it again only if that returns cancelled"
-      : "pass error.payment to resumePayment or cancelPayment, and do not send it again";
+    const advice =
+      cause instanceof UnderpricedError
+        ? "its fee cap is below the base fee, so pass error.payment to cancelPayment, and send it again only if that returns cancelled"
+        : "pass error.payment to resumePayment or cancelPayment, and do not send it again";
     super(`${describePayment(payment)} may have executed, or can still execute${reason}; ${advice}`, { cause });
   }
 }

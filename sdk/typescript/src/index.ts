@@ -17,6 +17,7 @@ export {
   TimeoutError,
   TransactionRevertedError,
   VerificationError,
+  UnderpricedError,
 } from "./errors.js";
 export { LightClient, type SentMessage } from "./light-client.js";
 export { getChain, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";

@@ -12,6 +12,7 @@ export interface ChainEntry {
 /** The fields of the genesis that callers may need. The light client hashes all of them. */
 export interface Genesis {
   protocolVersion: number;
+  timestampMs: number;
   parameters: { blockTimeMs: number; finalityDepth: number; proofWindow: number };
   validators: Hash[];
   registry: { assets: { symbol: string; address: Address }[] };

@@ -1,21 +1,14 @@
 /** What this process has signed for one chain, and the submission of it. */
 
-import {
-  keccak256,
-  parseTransaction,
-  stringToBytes,
-  type Address,
-  type Hash,
-  type Hex,
-  type RpcRequestError,
-} from "viem";
-import { fetchAnswer, type Answer } from "./agreement.js";
+import { keccak256, parseTransaction, RpcRequestError, stringToBytes, type Address, type Hash, type Hex } from "viem";
+import { fetchAnswer, UNCONFIRMED_CODE, type Answer } from "./agreement.js";
 import { BoundedMap } from "./bounded-map.js";
 import type { Connection, Endpoints } from "./endpoints.js";
-import { EndpointError } from "./errors.js";
+import { checkCondition, EndpointError } from "./errors.js";
 import { getRetryIntervalMs, type ChainEntry } from "./network.js";
 import { verifyTransactionBody, type Payment, type SignedTransaction } from "./payment.js";
 import { enforceLimit, sleep, type TimeLimit } from "./polling.js";
+import { escapeText } from "./text.js";
 
 const MAX_RESERVATIONS = 65_536;
 const MAX_PAYMENTS = 10_000;
@@ -196,7 +189,8 @@ export class TransactionOutbox {
 
   /**
    * Hands `transaction` to `count` endpoints. Two by default, because one can accept it and drop it. With
-   * `isSequential`, of several processes that use one nonce, all but one are refused by each endpoint.
+   * `isSequential`, of several processes that use one nonce, all but one are refused by each endpoint. Without
+   * it, a saturated endpoint may queue the bytes unchecked, which does not count as an admission.
    */
   async submitTransaction(
     transaction: Pick<SignedTransaction, "sender" | "nonce"> & { raw: Hex },
@@ -214,7 +208,9 @@ export class TransactionOutbox {
       hasRival ||= isSequential && TAKEN_NONCE_PATTERN.test(error?.details ?? "");
     };
     const fetchReply = async (connection: Connection) => {
-      const reply = fetchAnswer(connection, method, [transaction.raw]);
+      // A transport's caller is plain viem, which would throw on the error of a queued transaction, and sign again.
+      const request = () => this.#sendQueueable(connection, transaction);
+      const reply = fetchAnswer(isSequential ? connection : { ...connection, request }, method, [transaction.raw]);
       await reply.then(({ error }) => checkError(error), checkError);
       return reply;
     };
@@ -249,11 +245,30 @@ export class TransactionOutbox {
     }
   }
 
+  /** Acts like `eth_sendRawTransaction`, through the method that lets a node queue `transaction` unchecked. */
+  async #sendQueueable({ request }: Connection, transaction: Pick<SignedTransaction, "sender" | "nonce" | "raw">) {
+    const method = "interlane_sendRawTransactions";
+    const results = await request(method, [[transaction.raw]]);
+    checkCondition(Array.isArray(results) && results.length === 1 && results[0], "expected a list of one result");
+    if (typeof results[0] === "string") return results[0];
+    const { code, message, data } = results[0];
+    // No lookup finds a queued transaction, so its nonce is reserved past the next submission.
+    if (code === UNCONFIRMED_CODE) {
+      const delayMs = 2 * getRetryIntervalMs(this.endpoints.network.genesis);
+      this.#reserveNonce({ ...transaction, hash: keccak256(transaction.raw) }, delayMs);
+    }
+    const [error, url] = [
+      { code, message: escapeText(String(message)), data },
+      `chain ${this.endpoints.entry.chainId}`,
+    ];
+    throw new RpcRequestError({ body: { method }, error, url });
+  }
+
   releaseNonce({ sender, nonce }: Pick<Payment, "sender" | "nonce">): void {
     this.#state.reservations.delete(formatKey(sender, nonce));
   }
 
-  #reserveNonce({ sender, nonce, hash }: Pick<Payment, "sender" | "nonce" | "hash">): void {
-    this.#state.reservations.set(formatKey(sender, nonce), { timeMs: performance.now(), hash });
+  #reserveNonce({ sender, nonce, hash }: Pick<Payment, "sender" | "nonce" | "hash">, delayMs: number = 0): void {
+    this.#state.reservations.set(formatKey(sender, nonce), { timeMs: performance.now() + delayMs, hash });
   }
 }

@@ -4,6 +4,7 @@ import {
   isAddressEqual,
   numberToHex,
   parseEventLogs,
+  parseTransaction,
   RpcRequestError,
   type Address,
   type Hash,
@@ -11,9 +12,9 @@ import {
   type Log,
 } from "viem";
 import { gatewayAbi, gatewayAddress } from "./abi.js";
-import { PRUNED_HISTORY_CODE } from "./agreement.js";
+import { fetchAgreedResult, PRUNED_HISTORY_CODE } from "./agreement.js";
 import type { Connection, Endpoints } from "./endpoints.js";
-import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError } from "./errors.js";
+import { PaymentReplacedError, PaymentUnresolvedError, TimeoutError, UnderpricedError } from "./errors.js";
 import type { LightClient, SentMessage } from "./light-client.js";
 import { getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import { TransactionOutbox, type Submission } from "./outbox.js";
@@ -104,7 +105,7 @@ export class PaymentResolver {
       if (!(error instanceof TimeoutError)) throw error;
       const search = limitTime(this.findPayment(hash).catch(() => null));
       const [payment, drop] = await Promise.all([search, this.#findDrop(hash)]);
-      if (payment) throw new PaymentUnresolvedError(payment, drop ?? error);
+      if (payment) throw new PaymentUnresolvedError(payment, (await this.#findUnderpricing(payment)) ?? drop ?? error);
       const reason = drop ? ` (${drop.message})` : "";
       throw new TimeoutError(
         `${error.message}${reason}; it may have executed, or can execute until its nonce is used`,
@@ -151,7 +152,11 @@ export class PaymentResolver {
     } catch (error) {
       if (!(error instanceof TimeoutError)) throw error;
       const refusal = submission?.isAdmitted === false ? submission.cause : null;
-      const cause = refusal ?? (await this.#findDrop(payment.hash)) ?? error.cause;
+      const [underpricing, drop] = await Promise.all([
+        this.#findUnderpricing(payment),
+        refusal ? null : this.#findDrop(payment.hash),
+      ]);
+      const cause = underpricing ?? refusal ?? drop ?? error.cause;
       throw new PaymentUnresolvedError(
         payment,
         cause ?? (isNonceUnknown(payment) ? describeUnknownNonce(payment) : error),
@@ -174,6 +179,13 @@ export class PaymentResolver {
   #findReceipt(hash: Hash): Promise<Receipt | null> {
     const verify = (proof: Hex) => this.lightClient.verifyTransaction(proof, this.chainId, hash);
     return this.endpoints.findVerified("interlane_getTransactionProof", [hash], verify);
+  }
+
+  async #findUnderpricing({ raw }: Payment): Promise<UnderpricedError | null> {
+    if (!raw) return null;
+    const { gasPrice = 0n, maxFeePerGas = gasPrice } = parseTransaction(raw);
+    const baseFee = await limitTime(fetchAgreedResult(this.endpoints, "eth_baseFee").then(BigInt, () => null));
+    return baseFee !== null && baseFee > maxFeePerGas ? new UnderpricedError(maxFeePerGas, baseFee) : null;
   }
 
   /** Returns a node's reason for dropping the transaction with `hash`. It explains a timeout, and decides nothing. */

@@ -18,6 +18,7 @@ export interface MessageStep {
   blockNumber: number;
   timestampMs: number;
   transactionHash: Hash;
+  transactionIndex: number;
   followOnMessages?: Hash[];
 }
 

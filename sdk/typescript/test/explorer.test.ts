@@ -1,13 +1,26 @@
 /** The explorer in headless Chromium. */
 
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout } from "node:timers/promises";
-import { encodeFunctionData, keccak256, numberToHex, parseEther, zeroAddress, type Hash } from "viem";
+import {
+  concat,
+  encodeErrorResult,
+  encodeFunctionData,
+  keccak256,
+  numberToHex,
+  parseAbi,
+  parseEther,
+  zeroAddress,
+  type Address,
+  type Hash,
+  type LocalAccount,
+} from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type SendParameters } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
-import { startDevnet, waitUntil } from "./support/devnet.js";
+import { interlaneBinary, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
 import { startExplorer } from "./support/explorer.js";
 import {
   createProxy,
@@ -19,7 +32,7 @@ import {
 import { createRequest, getResult, postJson } from "./support/rpc.js";
 import { createWallet, deployContract } from "./support/wallet.js";
 
-const { directory, network, signalRole } = await startDevnet();
+const { directory, network, networkPath, signalRole } = await startDevnet();
 const [source, shopWallet, rewardsWallet] = network.rollups.map((chain) => createWallet(network, chain));
 const wallet = source.extend(interlaneActions(network));
 const payment = { destination: "rollup-1", recipient: network.accounts[1].address, amount: parseEther("1.5") };
@@ -48,6 +61,30 @@ async function submitSearch(query: string) {
 const createAddress = () => privateKeyToAddress(generatePrivateKey());
 const sendPayment = async (parameters: Partial<SendParameters> = {}) =>
   wallet.waitForMessageOutcome({ hash: await wallet.sendMessage({ ...payment, ...parameters }) });
+
+/** Sends `count` payments from rollup-0 to rollup-1 in one batch, with the amounts 1 to `count`. Returns the last hash. */
+async function sendBatch(account: LocalAccount, recipient: Address, count: number): Promise<Hash> {
+  const firstNonce = await source.getTransactionCount({ address: account.address, blockTag: "pending" });
+  const signPayment = (_: unknown, index: number) => {
+    const value = BigInt(index + 1);
+    const args = [BigInt(shopWallet.chain.id), recipient, zeroAddress, value, 0n, 0n, "0x"] as const;
+    const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+    const fields = { chainId: source.chain.id, gas: 200_000n, maxFeePerGas: 100n };
+    return account.signTransaction({ ...fields, to: gatewayAddress, data, value, nonce: firstNonce + index });
+  };
+  const transactions = await Promise.all(Array.from({ length: count }, signPayment));
+  await postJson(
+    network.rollups[0].rpcUrls[0],
+    transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id)),
+  );
+  return keccak256(transactions[count - 1]);
+}
+
+const runCommand = (text: string) =>
+  runProgram(interlaneBinary, [...text.split(" "), "--network", networkPath], {
+    env: { XDG_STATE_HOME: directory },
+    maxBuffer: Infinity,
+  });
 
 /** Pauses the first `count` nodes of `role` while `run` runs. */
 async function pauseNodes<T>(role: string, count: number, run: () => Promise<T>): Promise<T> {
@@ -123,7 +160,10 @@ test("a timeline links to follow-on messages, and gives a revert's reason and re
     await submitSearch(id);
     await waitForText(".status", status);
     if (recipient === shop.address) break;
-    await waitForText(".timeline li", /Reverted on rollup-1.*RecipientHasNoCode/);
+    await waitForText(
+      ".timeline li",
+      /Reverted on rollup-1.*RecipientHasNoCode\(recipient: 0x\w+\); only a contract takes a call/,
+    );
     await page.locator(".timeline li", { hasText: "Paid back on rollup-0" }).locator("summary").click();
     await waitForText("details[open]", /[34] validators/);
   }
@@ -199,16 +239,7 @@ test("an address with many payments offers the older ones, to concurrent searche
 
 test("of an address's payments with one timestamp, the last ones are listed", async () => {
   const recipient = createAddress();
-  const args = [BigInt(shopWallet.chain.id), recipient, zeroAddress, 1n, 0n, 0n, "0x"] as const;
-  const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
-  const fields = { chainId: source.chain.id, data, value: 1n, gas: 200_000n, maxFeePerGas: 100n };
-  const firstNonce = await source.getTransactionCount({ address: source.account.address, blockTag: "pending" });
-  const signPayment = (_: unknown, index: number) =>
-    source.account.signTransaction({ ...fields, to: gatewayAddress, nonce: firstNonce + index });
-  const transactions = await Promise.all(Array.from({ length: 40 }, signPayment));
-  const requests = transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id));
-  await postJson(network.rollups[0].rpcUrls[0], requests);
-  const { nonce } = await wallet.waitForMessageOutcome({ hash: keccak256(transactions[39]) });
+  const { nonce } = await wallet.waitForMessageOutcome({ hash: await sendBatch(source.account, recipient, 40) });
   // Later payments on another chain displace the oldest ones.
   for (let index = 0; index < 3; index++) await sendPayment({ destination: "rollup-2", recipient, amount: 1n });
   const listedNonces = await waitUntil("25 executed messages", async () => {
@@ -259,9 +290,97 @@ test("of a sender's payments with one timestamp and two destinations, the last o
 test("of an address's payments to itself with one timestamp and two destinations, the last ones are listed", () =>
   checkNewestOfTwoDestinations(network.rollups[2], "both"));
 
-test("of payments to one recipient on two chains, the last ones are listed", { todo: "WRONG-64" }, () =>
-  checkNewestOfTwoDestinations(network.rollups[2], "recipient"),
-);
+test("of payments to one recipient on two chains, the last ones are listed", () =>
+  checkNewestOfTwoDestinations(network.rollups[2], "recipient"));
+
+test("older payments that are delivered late do not displace a recipient's newest", async () => {
+  const recipient = createAddress();
+  const otherWallet = rewardsWallet.extend(interlaneActions(network));
+  const [hash, newest] = await pauseNodes("relayer", Infinity, async () => {
+    const hash = await sendBatch(source.account, recipient, 30);
+    await wallet.interlane.waitForMessages({ chain: source.chain.id, hash });
+    const newestHash = await otherWallet.sendMessage({ ...payment, recipient });
+    const [newest] = await wallet.interlane.waitForMessages({ chain: otherWallet.chain.id, hash: newestHash });
+    await wallet.interlane.relayMessage(newest);
+    await wallet.interlane.waitForOutcome(newest);
+    return [hash, newest];
+  });
+  await wallet.waitForMessageOutcome({ hash });
+  const { messages } = await (await fetch(`${network.explorerUrl}/api/search?query=${recipient}`)).json();
+  const [listed] = JSON.parse((await runCommand(`status ${recipient} --limit 1 --json`)).stdout);
+  assert.deepEqual([messages[0].id, listed.id], [newest.id, newest.id]);
+});
+
+test("the explorer and the command line page through all of an address's payments", async () => {
+  const [account, recipient] = [privateKeyToAccount(network.accounts[2].privateKey), createAddress()];
+  await wallet.waitForMessageOutcome({ hash: await sendBatch(account, recipient, 450) });
+  const expectedAmounts = Array.from({ length: 450 }, (_, index) => 450 - index);
+  const listAmounts = (messages: any[]) => messages.map(({ content }) => Number(content.amount));
+  await page.goto(`${network.explorerUrl}#query=${account.address}&limit=400`);
+  await page.locator("#result .status").nth(399).waitFor();
+  await page.click("text=Show older messages");
+  await waitForText("#result tr", "0.000000000000000001 ETH");
+  assert.equal(await page.locator("#result .status").count(), 50);
+  assert.doesNotMatch(await page.locator("#result").innerText(), /older messages/);
+
+  const amounts: number[] = [];
+  for (let option: string | undefined = ""; option !== undefined;) {
+    const { stdout, stderr } = await runCommand(`status ${recipient} --json --limit 200${option}`);
+    amounts.push(...listAmounts(JSON.parse(stdout)));
+    option = stderr.match(/ --cursor \S+/)?.[0];
+  }
+  assert.deepEqual(amounts, expectedAmounts);
+});
+
+test("an address's page names local transfers, and keeps the focus when a payment arrives", async () => {
+  const recipient = createAddress();
+  await source.waitForTransactionReceipt({ hash: await source.sendTransaction({ to: recipient, value: 1n }) });
+  await page.goto(`${network.explorerUrl}#query=${recipient}`);
+  await waitForText("#result", /No finalized message.*Transfers within one chain are not listed/);
+  const first = await sendPayment({ recipient });
+  await page.focus(`#result a[href$="${first.id}"]`);
+  const second = await sendPayment({ recipient });
+  await waitForText("#result tr", second.id.slice(0, 10));
+  assert.equal(await page.locator(":focus").getAttribute("href"), `#query=${first.id}`);
+});
+
+test("an empty revert reason is named", async () => {
+  const reason = encodeErrorResult({ abi: parseAbi(["error Error(string)"]), args: [""] });
+  // The code reverts with the 68 bytes after its own 10, and the creation code returns all 78.
+  const data = concat(["0x604e8060095f395ff3", "0x604480600a5f395ffd00", reason]);
+  const { contractAddress } = await shopWallet.waitForTransactionReceipt({
+    hash: await shopWallet.sendTransaction({ data }),
+  });
+  const { id } = await sendPayment({ recipient: contractAddress!, payload: "0x01" });
+  await submitSearch(id);
+  await waitForText(".timeline", /Reasonthe contract gave an empty reason/);
+});
+
+test("a forced payment's ledger transaction leads to that payment", async () => {
+  const hash = await wallet.sendMessage({ ...payment, force: true });
+  const { id } = await wallet.waitForMessageOutcome({ hash });
+  const { transactions } = await waitUntil("the ledger's block", async () => {
+    const block = await getResult(network.base.rpcUrls[0], "eth_getBlockByNumber", "latest", true);
+    return block.transactions.at(-1)?.to === gatewayAddress && block;
+  });
+  await submitSearch(transactions.at(-1).hash);
+  await waitForText("#result", /has forced transaction 0x.* into rollup-0/);
+  await page.click("#result p a");
+  await waitForText(".fields", id);
+  assert.equal(JSON.parse((await runCommand(`status ${transactions.at(-1).hash} --json`)).stdout)[0].id, id);
+});
+
+test("an open page forgets a payment when its explorer serves another network", async (context) => {
+  const { id } = await sendPayment();
+  const child = await openExplorer(context, network);
+  await submitSearch(id);
+  await waitForText(".status", "executed");
+  child.kill("SIGKILL");
+  await once(child, "exit");
+  const genesis = { ...network.genesis, timestampMs: network.genesis.timestampMs + 1 };
+  await startExplorer(context, directory, { ...network, genesis }, new URL(page.url()).host);
+  await page.locator(".status").waitFor({ state: "detached" });
+});
 
 test("an address with many undelivered payments lists the newest, and offers the older ones", async () => {
   const recipient = createAddress();
@@ -549,19 +668,35 @@ test("a chain that cannot finalize and a halted base layer show as outages", asy
 
 test("a change of the leading sequencer shows as a new epoch", async () => {
   await page.goto(network.explorerUrl);
-  await waitForText("#leader", "Leader");
-  const sequencers = network.nodes.filter(({ role }) => role === "sequencer");
-  let index = 0;
-  await waitUntil("a new epoch", async () => {
-    const { pid } = sequencers[index++ % sequencers.length];
-    process.kill(pid, "SIGSTOP");
-    try {
-      await wallet.waitForMessageOutcome({ hash: await wallet.sendMessage(payment) });
-    } finally {
-      process.kill(pid, "SIGCONT");
-    }
-    return page.locator("#events tr", { hasText: /Epoch \d+ followed epoch/ }).count();
+  await waitForText("#leader", /^Leader sequencer-\d+$/);
+  const leader = await page.locator("#leader").innerText();
+  const { pid } = network.nodes.find(({ name }) => leader === `Leader ${name}`)!;
+  process.kill(pid, "SIGSTOP");
+  try {
+    await wallet.waitForMessageOutcome({ hash: await wallet.sendMessage(payment) });
+    await page.locator("#leader", { hasNotText: leader }).waitFor();
+  } finally {
+    process.kill(pid, "SIGCONT");
+  }
+  await waitForText("#events tr", /Epoch \d+ followed epoch/);
+});
+
+test("at a phone's width, the heat map shows the whole names of 12 rollups", async (context) => {
+  await page.goto("about:blank");
+  await page.setViewportSize({ width: 390, height: 800 });
+  await page.route("**/api/overview", async (route) => {
+    const overview = await (await route.fetch()).json();
+    for (let index = 3; index < 12; index++) overview.chains.push([index, `rollup-${index}`]);
+    await route.fulfill({ json: overview });
   });
+  context.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await page.goto(network.explorerUrl);
+  await waitForText("#heat-map text", "rollup-11");
+  const map = (await page.locator("#heat-map").boundingBox())!;
+  for (const label of await page.locator("#heat-map text").all()) {
+    const { x, y } = (await label.boundingBox())!;
+    assert.ok(x >= map.x && y >= map.y, `${await label.textContent()} is cut off`);
+  }
 });
 
 test("the page fits a phone, and no script has failed", async () => {

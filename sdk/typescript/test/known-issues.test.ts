@@ -2,13 +2,12 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { readFileSync, writeFileSync } from "node:fs";
+import { readFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { FallbackProvider, JsonRpcProvider, Wallet } from "ethers";
-import { interlaneBinary, repositoryRoot, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
-import { createProxy, startLyingEndpoint } from "./support/lying-endpoint.js";
+import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { getResult } from "./support/rpc.js";
 import { createWallet } from "./support/wallet.js";
 
@@ -16,7 +15,7 @@ const STATE_MEMORY_MIB = 16;
 /** Creation code that deploys 24 KiB of hashes of its own address. */
 const HASHES_CODE = "0x305f525f5b602081209060200190815261600081106004575ff3" as const;
 
-const { network, directory } = await startDevnet(
+const { network } = await startDevnet(
   "--settings",
   join(repositoryRoot, "sdk/typescript/test/support/small-state.toml"),
 );
@@ -45,24 +44,6 @@ test("of equal payments through ethers' FallbackProvider, only one succeeds", { 
   const raw = await sender.signTransaction(await sender.populateTransaction({ to: sender.address, value: 1n }));
   await provider.broadcastTransaction(raw);
   await assert.rejects(provider.broadcastTransaction(raw));
-});
-
-test("one endpoint's false error is not given as a timeout's cause", { todo: "WRONG-66" }, async (context) => {
-  const forward = createProxy(url);
-  const liarUrl = await startLyingEndpoint(context, (method, params) => {
-    if (["interlane_getNodeStatus", "eth_sendRawTransaction"].includes(method)) return forward(method, params);
-    throw { code: -32005, message: "max fee per gas less than block base fee" };
-  });
-  const [networkFile, path] = [structuredClone(network), join(directory, "lying-network.json")];
-  networkFile.rollups[0].rpcUrls.push(liarUrl);
-  writeFileSync(path, JSON.stringify(networkFile));
-  const sequencers = network.nodes.filter(({ role }) => role === "sequencer");
-  context.after(() => sequencers.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
-  sequencers.forEach(({ pid }) => process.kill(pid, "SIGSTOP"));
-  const args = "send --from rollup-0 --to rollup-1 --amount 1 --account 2 --timeout 6s".split(" ");
-  const options = { env: { ...process.env, XDG_STATE_HOME: directory } };
-  const { stderr } = await runProgram(interlaneBinary, [...args, "--network", path], options).catch((error) => error);
-  assert.match(stderr, /the payment may still happen; run/);
 });
 
 test("a restarted node stays near its memory limit with three times as much code", { todo: "KNOWN-8" }, async () => {

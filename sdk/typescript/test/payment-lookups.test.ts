@@ -2,12 +2,11 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { randomBytes } from "node:crypto";
-import { writeFileSync } from "node:fs";
+import { existsSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { bytesToHex, encodeFunctionData, keccak256, parseTransaction, zeroAddress, type Hash, type Hex } from "viem";
+import { encodeFunctionData, keccak256, parseTransaction, zeroAddress, zeroHash, type Hash, type Hex } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type Payment } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
@@ -17,8 +16,10 @@ import { createProxy, replaceEndpoints, startLyingEndpoint } from "./support/lyi
 import { createRequest, getResult, postJson } from "./support/rpc.js";
 import { createWallet } from "./support/wallet.js";
 
-/** Together, these exceed the 32 MiB segment that a node prunes as a unit. */
-const FILLER = { count: 360, byteCount: 96_000 };
+/** Creation code that logs 704 KiB of hashes of its own address. */
+const LARGE_LOG_CODE = "0x305f525f5b6020812090602001908152620b000081106004575fa0";
+/** A node prunes blocks in segments of 32 MiB, and a queue's entries in groups. */
+const [LARGE_LOG_COUNT, QUEUE_GROUP_SIZE] = [48, 32];
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/short-retention.toml");
 const { directory, network, networkPath, signalRole } = await startDevnet("--settings", settingsPath);
@@ -31,7 +32,7 @@ const send = {
   to: gatewayAddress,
   value: 1n,
   data: encodeFunctionData({ abi: gatewayAbi, functionName: "send", args }),
-};
+} as const;
 const browser = await launchBrowser();
 after(() => browser.close());
 const page = await browser.newPage();
@@ -54,12 +55,20 @@ async function runCommand(text: string, path: string = networkPath): Promise<{ c
   return { code, output: stdout + stderr };
 }
 
-/** Kills two verifiers, so that no rollup finalizes. Returns a function that restarts them. */
-function killVerifiers() {
-  const nodes = network.nodes.filter(({ role }) => role === "verifier").slice(0, 2);
+/** Writes `networkFile` for the command line, and returns its path. */
+function writeNetwork(networkFile: NetworkFile): string {
+  const path = join(directory, "command-network.json");
+  writeFileSync(path, JSON.stringify(networkFile));
+  return path;
+}
+
+/** Kills the nodes with `names`, and returns a function that restarts them. */
+function killNodes(...names: string[]) {
+  const nodes = network.nodes.filter(({ name }) => names.includes(name));
   nodes.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
   return async () => {
     for (const node of nodes) {
+      await waitUntil("the exit", () => !existsSync(`/proc/${node.pid}`));
       // The devnet stops the new processes too.
       const child = spawn(node.command[0], node.command.slice(1), { stdio: "ignore" });
       child.unref();
@@ -89,7 +98,7 @@ test("while no rollup finalizes, a delivered payment is not called refundable, a
   const deadlineMs = Date.now() + 10_000;
   const hash = await wallet.sendMessage({ ...payment, deadlineMs: BigInt(deadlineMs) });
   const [message] = await wallet.interlane.waitForMessages({ chain: source.chainId, hash });
-  const restartVerifiers = killVerifiers();
+  const restartVerifiers = killNodes("verifier-0", "verifier-1");
   try {
     signalRole("relayer", "SIGCONT");
     const listMessages = (url: string, hash: Hash) =>
@@ -127,7 +136,7 @@ test("a failed lookup does not deny a pending payment", async (context) => {
     await startLyingEndpoint(context, createProxy(rpcUrls[0], overrides)),
   ];
   const proxiedNetwork = await replaceEndpoints(network, addProxy);
-  const restartVerifiers = killVerifiers();
+  const restartVerifiers = killNodes("verifier-0", "verifier-1");
   try {
     const hash = await wallet.sendMessage(payment);
     const url = await searchExplorer(context, hash, proxiedNetwork);
@@ -181,13 +190,12 @@ test("the command line does not sign a payment again that was replaced at a high
   const { privateKey } = network.accounts[3];
   let replacement: Promise<Hash> | undefined;
   const replacePayment = async (_: string, params: any[]) => {
-    replacement ??= repriceTransaction(params.flat()[0], privateKey).then(submitTransaction);
+    replacement ??= repriceTransaction(params[0], privateKey).then(submitTransaction);
     throw { code: -32005, message: "overloaded" };
   };
-  const overrides = { eth_sendRawTransaction: replacePayment, interlane_sendRawTransactions: replacePayment };
+  const overrides = { eth_sendRawTransaction: replacePayment };
   const proxyUrl = await startLyingEndpoint(context, createProxy(source.rpcUrls[0], overrides));
-  const path = join(directory, "repricing-network.json");
-  writeFileSync(path, JSON.stringify({ ...network, rollups: [{ ...source, rpcUrls: [proxyUrl] }, destination] }));
+  const path = writeNetwork({ ...network, rollups: [{ ...source, rpcUrls: [proxyUrl] }, destination] });
   const recipient = createAddress();
   const sendCommand = `send --from rollup-0 --to rollup-1 --amount 1 --account 3 --recipient ${recipient} --timeout 20s`;
   const { output } = await runCommand(sendCommand, path);
@@ -202,6 +210,46 @@ test("the command line does not sign a payment again that was replaced at a high
   assert.equal(await wallet.interlane.getBalance({ chain: destination.chainId, address: recipient }), 10n ** 18n);
 });
 
+test("one endpoint's false error is not given as a timeout's cause", async (context) => {
+  const forward = createProxy(source.rpcUrls[0]);
+  const liarUrl = await startLyingEndpoint(context, (method, params) => {
+    if (["interlane_getNodeStatus", "eth_sendRawTransaction"].includes(method)) return forward(method, params);
+    if (method === "interlane_getTransactionStatus") return { status: "dropped", reason: "underpriced" };
+    throw { code: -32005, message: "max fee per gas less than block base fee" };
+  });
+  const lyingNetwork = await replaceEndpoints(network, ({ rpcUrls }) =>
+    rpcUrls === source.rpcUrls ? [...rpcUrls, liarUrl] : rpcUrls,
+  );
+  const client = createWallet(network, source, 1).extend(interlaneActions(lyingNetwork));
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  const [{ output }, error] = await Promise.all([
+    runCommand("send --from rollup-0 --to rollup-1 --amount 1 --account 2 --timeout 6s", writeNetwork(lyingNetwork)),
+    client
+      .sendMessage(payment)
+      .then((hash) => client.waitForMessageOutcome({ hash, timeoutMs: 4000 }))
+      .catch((error) => error),
+  ]);
+  assert.match(output, /the payment may still happen; run/);
+  assert.doesNotMatch(output, /base fee/);
+  assert.match(error.message, /pass error.payment to resumePayment/);
+});
+
+test("one endpoint's false admission does not hide a timeout's cause", async (context) => {
+  const startEndpoint = (url: string, index: number) => {
+    const refuse = () => Promise.reject({ code: -32005, message: "the pool is full" });
+    const overrides = { eth_sendRawTransaction: index === 0 ? () => zeroHash : refuse };
+    return startLyingEndpoint(context, createProxy(url, overrides));
+  };
+  const rpcUrls = await Promise.all(source.rpcUrls.map(startEndpoint));
+  const path = writeNetwork({ ...network, rollups: [{ ...source, rpcUrls }, destination] });
+  const { code, output } = await runCommand(
+    "send --from rollup-0 --to rollup-1 --amount 2 --account 3 --timeout 5s",
+    path,
+  );
+  assert.ok(code === 3 && output.includes("the pool is full"), output);
+});
+
 test("after pruning, undelivered payments are listed as the oldest, and failed ones are not shown as paid", async (context) => {
   signalRole("relayer", "SIGSTOP");
   context.after(() => signalRole("relayer", "SIGCONT"));
@@ -212,23 +260,51 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
   const expired = await sendMessage({ deadlineMs: BigInt(Date.now() + 3000) });
   const reverted = await sendMessage({ payload: "0x01" });
   const executed = await sendMessage({});
+  const lastBlock = await wallet.getBlockNumber();
 
   const filler = privateKeyToAccount(network.accounts[4].privateKey);
-  const sendFiller = async (nonce: number) => {
-    const call = nonce < FILLER.count ? { to: filler.address, data: bytesToHex(randomBytes(FILLER.byteCount)) } : send;
-    const fields = { ...call, chainId: source.chainId, nonce, gas: 5_000_000n, maxFeePerGas: 10n ** 9n };
-    await getResult(source.rpcUrls[0], "eth_sendRawTransaction", await filler.signTransaction(fields));
+  const executeCalls = async (call: object, count: number) => {
+    const firstNonce = await wallet.getTransactionCount(filler);
+    const fields = { chainId: source.chainId, gas: 200_000n, maxFeePerGas: 10n ** 9n, ...call };
+    const signCall = (_: unknown, index: number) => filler.signTransaction({ ...fields, nonce: firstNonce + index });
+    const transactions = await Promise.all(Array.from({ length: count }, signCall));
+    await postJson(
+      source.rpcUrls[0],
+      transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id)),
+    );
+    await waitUntil("the calls", async () => (await wallet.getTransactionCount(filler)) === firstNonce + count);
   };
-  let nonce = 0;
-  while (nonce < FILLER.count) await Promise.all(Array.from({ length: 10 }, () => sendFiller(nonce++)));
-  /** A node prunes only full groups of a queue's entries, so this sends payments meanwhile. */
+  await executeCalls({ data: LARGE_LOG_CODE, gas: 16_000_000n }, LARGE_LOG_COUNT);
+  // Their block also ends the full segment.
+  await executeCalls(send, QUEUE_GROUP_SIZE);
   const waitForPruning = (method: string, ...params: unknown[]) =>
     waitUntil(`the pruning of ${method}`, async () => {
-      await sendFiller(nonce++);
       const answers = await Promise.all(source.rpcUrls.map((url) => postJson(url, createRequest(method, params))));
       return answers.every(({ error }) => error?.code === 4444);
     });
+  for (const url of source.rpcUrls) {
+    await waitUntil(
+      "the pruning",
+      async () => (await getResult(url, "interlane_getNodeStatus")).earliestBlock > lastBlock,
+    );
+  }
+  // A node keeps recent statuses in memory for a minute.
+  await killNodes("operator-0", "verifier-0", "verifier-1", "verifier-2")();
   await waitForPruning("interlane_getMessageStatus", executed.id);
+
+  const expectedIds = [await sendMessage({}), executed, reverted, expired].map(({ id }) => id);
+  const url = await searchExplorer(context, wallet.account.address);
+  await waitForText("#result tr", expired.id.slice(0, 10));
+  const shownIds = await page
+    .locator("#result tr[data-key]")
+    .evaluateAll((rows) => rows.map((row) => row.getAttribute("data-key")));
+  assert.deepEqual(shownIds, expectedIds);
+  const { output } = await runCommand(`status ${wallet.account.address}`);
+  assert.deepEqual(output.match(/(?<=^message +)0x\w+/gm), expectedIds);
+  await page.goto(url);
+  await page.check("[value=age]");
+  await waitForText("#waits tr", /rollup-0 → rollup-1.*beyond the retention/);
+  await page.locator(`.level-5[data-channel="${source.chainId}-${destination.chainId}"]`).waitFor();
 
   signalRole("relayer", "SIGCONT");
   await wallet.interlane.waitForOutcome(reverted);

@@ -2,7 +2,8 @@
 
 use anyhow::{Context, Result, anyhow, bail};
 use interlane_client::{
-    Client, ClientError, DropReport, MessageStatus, NetworkFile, Partial, Rival, SignedTransaction, Status, parse,
+    Client, ClientError, DropReport, MessageStatus, NetworkFile, Partial, Rival, SignedTransaction, Status,
+    WalletCursor, parse,
 };
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use interlane_rpc_types::{DropReason, ErrorCode, MessageStep};
@@ -27,8 +28,11 @@ pub struct Args {
     #[arg(long)]
     relay: bool,
     /// How many of a wallet's newest messages to show
-    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=100))]
+    #[arg(long, default_value_t = 10, value_parser = clap::value_parser!(u16).range(1..=10_000))]
     limit: u16,
+    /// Continue a wallet's list, from the cursor that its previous page has printed
+    #[arg(long)]
+    cursor: Option<WalletCursor>,
     #[command(flatten)]
     common: CommonArgs,
 }
@@ -120,7 +124,9 @@ async fn find_messages(
     }
     let wallet = resolve_address(&args.query, client.network())
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
-    let Partial { value: messages, failures } = client.list_wallet_messages(wallet, args.limit.into()).await;
+    let cursor = args.cursor.clone().unwrap_or_default();
+    let Partial { value: page, failures } = client.list_wallet_page(wallet, &cursor, args.limit.into()).await;
+    let (messages, is_answered) = (page.messages, failures.is_empty());
     // With a retention chains lack old blocks. One of them fails the command, but only if nothing is left to show.
     let is_gap = |error: &ClientError| matches!(error, ClientError::Refused { code, .. } if *code == ErrorCode::PrunedHistory as i32);
     let chain_count = match (messages.is_empty(), failures.values().any(is_gap)) {
@@ -129,6 +135,12 @@ async fn find_messages(
         (false, _) => usize::MAX,
     };
     report_omissions(client.network(), failures, chain_count)?;
+    if is_answered && !page.is_exhaustive {
+        print_diagnostic("warning: a queue or an index was too long to read, so the result may omit a message");
+    }
+    if let Some(cursor) = page.next_cursor {
+        print_diagnostic(format!("for older messages, add --cursor {cursor}"));
+    }
     Ok(messages)
 }
 

@@ -159,7 +159,7 @@ async fn sign_after_stalled_transfers(
         let (fee_cap, to) = (client.fetch_fee_cap(chain).await.unwrap(), transfer.to);
         let unsigned = UnsignedTransaction { chain, nonce, gas_limit: 21_000, fee_cap, to, ..Default::default() };
         let transaction = SignedTransaction::decode(chain, wallet.sign_transaction(unsigned.clone()).into()).unwrap();
-        nodes[0].fetch_answer(SUBMIT, json!([transaction.raw])).await;
+        nodes[0].fetch_answer(SUBMIT, json!([[transaction.raw]])).await;
         client.submit_transaction(&transaction).await.unwrap();
         if has_refused_rival {
             let rival = wallet.sign_transaction(UnsignedTransaction { gas_limit: 21_001, ..unsigned });

@@ -23,12 +23,12 @@ pub const DELIVERY: &str = "interlane_getDeliveryProof";
 const OUTCOME: &str = "interlane_getOutcomeProof";
 const CHANNEL: &str = "interlane_getChannelProof";
 const HELD_OUTCOME: &str = "interlane_waitForOutcome";
-pub const SUBMIT: &str = "eth_sendRawTransaction";
+pub const SUBMIT: &str = "interlane_sendRawTransactions";
 
 type Answers = Vec<(&'static str, Value)>;
 
 /// A proxy of one honest endpoint, which gives fixed answers to some methods. `{"errorCode": N}` stands for an error.
-/// With `minCount`, it applies only if the last parameter is at least that.
+/// That of [`SUBMIT`] is the result of its one transaction. With `minCount`, it applies only if the last parameter is at least that.
 pub struct LyingNode {
     network: NetworkFile,
     rollup_index: usize,
@@ -90,6 +90,7 @@ impl LyingNode {
                         Some(code) => {
                             Err(ErrorObjectOwned::owned(code as i32, format!("mock error {code}"), None::<()>))
                         }
+                        None if method == SUBMIT => Ok(json!([answer])),
                         None => Ok(answer),
                     },
                     None => Ok(context

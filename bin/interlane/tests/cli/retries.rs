@@ -268,7 +268,7 @@ async fn a_cancellation_on_another_machine_is_unresolved_if_a_payment_takes_the_
     network.rollups[0].rpc_urls[0] = node.url.clone();
     network.base.rpc_urls = vec![format!("http://127.0.0.1:{}", devnet.get_unused_port())];
     let take_nonce = async {
-        while !node.called_methods.lock().unwrap().contains(&"eth_sendRawTransaction") {
+        while !node.called_methods.lock().unwrap().contains(&crate::lying_node::SUBMIT) {
             tokio::time::sleep(std::time::Duration::from_millis(50)).await;
         }
         expect_success(devnet.run_command(&format_send(10, "--force --relay")).await);

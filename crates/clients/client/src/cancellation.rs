@@ -38,7 +38,7 @@ impl Client {
         }
         let last_failure = LastFailure::default();
         let observation = async {
-            match self.observe_transaction(transaction, &last_failure).await {
+            match Box::pin(self.observe_transaction(transaction, &last_failure)).await {
                 Err(ClientError::NonceTaken { rival: Rival::Cancellation, .. }) => Ok(Cancellation::Cancelled),
                 Err(ClientError::NonceTaken { rival: Rival::Independent, .. }) => Ok(Cancellation::Replaced),
                 Err(ClientError::NonceTaken { rival: Rival::Unknown, .. }) => {
@@ -52,7 +52,7 @@ impl Client {
         let cancellation = async {
             tokio::select! {
                 result = observation => result,
-                result = self.take_nonce(wallet, transaction, &last_failure) => result.map(|()| Cancellation::Cancelled),
+                result = Box::pin(self.take_nonce(wallet, transaction, &last_failure)) => result.map(|()| Cancellation::Cancelled),
             }
         };
         self.limit_time(format!("the cancellation of transaction {}", transaction.hash), &last_failure, cancellation)

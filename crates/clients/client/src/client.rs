@@ -230,8 +230,7 @@ impl Client {
     ) -> Result<T, ClientError> {
         let timeout = self.options.timeout;
         tokio::time::timeout(timeout, future).await.unwrap_or_else(|_| {
-            let cause = last_failure.0.lock().take().map(|error| format!(" (last error: {error})"));
-            Err(ClientError::Timeout { operation: operation + &cause.unwrap_or_default(), timeout })
+            Err(ClientError::Timeout { operation, timeout, cause: last_failure.0.lock().take().map(Box::new) })
         })
     }
 }
@@ -241,14 +240,22 @@ impl Client {
 pub(crate) struct LastFailure(Mutex<Option<ClientError>>);
 
 impl LastFailure {
-    /// Records the failure of one of several concurrent activities. An unreachable endpoint, which is reported on
-    /// every poll, does not displace a more specific cause.
+    /// Records the failure of one of several concurrent activities. It does not displace a more specific cause: the
+    /// client's own finding about a transaction ranks above a refusal, and that above unavailable endpoints.
     pub fn record_error(&self, error: ClientError) {
+        let rank_error = |error: &ClientError| match error {
+            ClientError::Unavailable(_) => 0,
+            ClientError::InvalidTransaction(_) => 2,
+            _ => 1,
+        };
         let mut failure = self.0.lock();
-        if matches!(*failure, None | Some(ClientError::Unavailable(_))) || !matches!(error, ClientError::Unavailable(_))
-        {
+        if failure.as_ref().is_none_or(|known| rank_error(known) <= rank_error(&error)) {
             *failure = Some(error);
         }
+    }
+
+    pub fn is_refusal(&self) -> bool {
+        matches!(*self.0.lock(), Some(ClientError::Refused { .. }))
     }
 
     /// Returns `result`, with `None` in place of a failure that a later attempt may not have.

@@ -32,8 +32,11 @@ pub enum ClientError {
     #[error("invalid answer: {}", escape_text(&.0.to_string()))]
     InvalidAnswer(InvalidAnswer),
     /// The operation may still complete.
-    #[error("timed out after {timeout:?} waiting for {operation}, which may still happen")]
-    Timeout { operation: String, timeout: Duration },
+    #[error(
+        "timed out after {timeout:?} waiting for {operation}{}, which may still happen",
+        cause.as_ref().map(|cause| format!(" (last error: {cause})")).unwrap_or_default()
+    )]
+    Timeout { operation: String, timeout: Duration, cause: Option<Box<ClientError>> },
     /// The transaction was submitted and may still execute, so signing the request again could pay twice. Pass it to
     /// [`crate::Client::execute_transaction`] or [`crate::Client::cancel_transaction`].
     #[error("{cause}")]
@@ -75,12 +78,14 @@ impl ClientError {
         self.get_code() == Some(expected as i32)
     }
 
-    /// Returns whether a wait has timed out after a report that the transaction's fee cap is below the base fee. The
-    /// report is not proved, and the base fee can fall, so the transaction may still execute.
+    /// Returns whether a wait has timed out after two endpoints, or the only one, gave a base fee above the
+    /// transaction's fee cap. The base fee can fall, so the transaction may still execute.
     pub fn is_underpriced(&self) -> bool {
         match self {
             Self::Unresolved { cause, .. } => cause.is_underpriced(),
-            Self::Timeout { operation, .. } => operation.contains("max fee per gas less than block base fee"),
+            Self::Timeout { cause: Some(cause), .. } => {
+                matches!(**cause, Self::InvalidTransaction(TransactionError::FeeTooLow { .. }))
+            }
             _ => false,
         }
     }

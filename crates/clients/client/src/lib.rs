@@ -60,3 +60,4 @@ pub use search::DropReport;
 pub use send::*;
 pub use signing::{SignedTransaction, TransactionRequest};
 pub use verifier::*;
+pub use wallet_messages::{WalletCursor, WalletPage};

@@ -8,6 +8,7 @@ use interlane_primitives::{Address, ChainId, Hash};
 use parking_lot::Mutex;
 
 use crate::receipts::fetch_transaction;
+use crate::transactions::Acceptance;
 use crate::{Client, ClientError, SignedTransaction};
 
 const MAX_SUBMISSIONS: usize = 65_536;
@@ -32,8 +33,9 @@ impl NonceReservations {
         nonce
     }
 
-    fn renew_reservation(&self, key: NonceKey) {
-        self.0.lock().insert(key, Instant::now());
+    /// Makes the reservation of `key` last as if its transaction were signed after `delay`.
+    pub fn renew_reservation(&self, key: NonceKey, delay: Duration) {
+        self.0.lock().insert(key, Instant::now() + delay);
     }
 
     pub fn release_nonce(&self, account: AccountKey, nonce: u64) {
@@ -87,7 +89,8 @@ impl Client {
             let results = join_all(lookups).await;
             let held_count = results.iter().take_while(|&&is_held| is_held).count() as u64;
             // Other calls skip a reserved nonce, so they do not repeat its lookup.
-            (0..held_count.max(1)).for_each(|offset| self.nonces.renew_reservation((account, nonce + offset)));
+            (0..held_count.max(1))
+                .for_each(|offset| self.nonces.renew_reservation((account, nonce + offset), Duration::ZERO));
             if held_count == 0 {
                 return nonce;
             }
@@ -119,7 +122,8 @@ impl Client {
         let replies = endpoints.broadcast_request(|rpc| self.submit_bytes(rpc, transaction)).await;
         // The earlier admission of an endpoint that is unavailable now still counts.
         let has_refusal = replies.iter().any(|reply| matches!(reply, Err(ClientError::Refused { .. })));
-        Ok(holder_count.max(replies.iter().flatten().count()) >= 2 || (is_acknowledged && !has_refusal))
+        let admission_count = replies.iter().filter(|reply| matches!(reply, Ok(Acceptance::Admitted))).count();
+        Ok(holder_count.max(admission_count) >= 2 || (is_acknowledged && !has_refusal))
     }
 }
 

@@ -159,7 +159,7 @@ impl Client {
         self.query_listed_chains(self.list_chains(), query_chain).await
     }
 
-    async fn query_listed_chains<T, F>(
+    pub(crate) async fn query_listed_chains<T, F>(
         &self,
         chains: Vec<ChainId>,
         query_chain: impl Fn(ChainId) -> F,

@@ -78,9 +78,7 @@ impl Client {
         hash: Hash,
     ) -> Result<Option<(MessageStep, Option<MessageId>)>, ClientError> {
         let Some(proof) = rpc.get_transaction_proof(hash).await? else { return Ok(None) };
-        let (receipt, timestamp_ms) = self.verifier.verify_timed_receipt(chain, hash, &proof.0)?;
-        let (block_number, follow_on_messages) = (receipt.block_number, receipt.list_message_ids());
-        let step = MessageStep { block_number, timestamp_ms, transaction_hash: hash, follow_on_messages };
+        let (receipt, step) = self.verifier.verify_receipt_step(chain, hash, &proof.0)?;
         Ok(Some((step, receipt.find_consumed_message())))
     }
 }

@@ -6,11 +6,11 @@
 use alloy_primitives::{Bytes, U64};
 use alloy_sol_types::SolCall;
 use interlane_execution::{Transaction, TransactionError, Wallet};
-use interlane_primitives::{Address, ChainId, Hash};
-use interlane_rpc_types::InterlaneApiClient;
+use interlane_primitives::{Address, ChainId};
+use interlane_rpc_types::{ErrorCode, InterlaneApiClient, SendResult};
+use jsonrpsee::core::ClientError as RpcError;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
-use parking_lot::Mutex;
 use serde_json::json;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -19,6 +19,14 @@ use crate::verifier::check_field;
 use crate::{
     Client, ClientError, InvalidAnswer, Rival, Route, SignedTransaction, TransactionReceipt, TransactionRequest,
 };
+
+/// What an endpoint has done with a transaction that it has not refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Acceptance {
+    Admitted,
+    /// A saturated node holds the bytes unchecked, in memory. It neither returns them nor counts their nonce.
+    Queued,
+}
 
 impl Client {
     /// Calls a view function on finalized state. The answer is not proved; two endpoints agree on it.
@@ -95,11 +103,13 @@ impl Client {
         }
     }
 
-    /// Hands `transaction` to two nodes. It may execute even if this fails.
+    /// Hands `transaction` to two nodes. It may execute even if this fails. A saturated node may queue it unchecked, and
+    /// then lose it, so only [`Self::execute_transaction`] ensures an outcome.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
         let endpoints = self.get_endpoints(transaction.chain)?;
-        let admissions = endpoints.fetch_answers(2, |rpc| self.submit_bytes(rpc, transaction)).await?;
-        self.submissions.lock().record_submission(transaction, admissions.len() >= 2);
+        let replies = endpoints.fetch_answers(2, |rpc| self.submit_and_reserve(rpc, transaction)).await?;
+        let admission_count = replies.into_iter().filter(|&reply| reply == Acceptance::Admitted).count();
+        self.submissions.lock().record_submission(transaction, admission_count >= 2);
         Ok(())
     }
 
@@ -142,7 +152,7 @@ impl Client {
         receipt.is_success.then(|| wallet.address().create(nonce)).ok_or(ClientError::TransactionReverted(receipt.hash))
     }
 
-    /// Observes `transaction`, and runs `submission` meanwhile.
+    /// Observes `transaction`, and runs `submission` meanwhile. Both are boxed, to keep callers' futures small.
     pub(crate) async fn observe_submission(
         &self,
         transaction: &SignedTransaction,
@@ -150,20 +160,18 @@ impl Client {
         submission: impl Future<Output = Result<(), ClientError>>,
     ) -> Result<TransactionReceipt, ClientError> {
         let submit_and_wait = async {
-            submission.await.unwrap_or_else(|error| last_failure.record_error(error));
+            Box::pin(submission).await.unwrap_or_else(|error| last_failure.record_error(error));
             std::future::pending().await
         };
         tokio::select! {
             biased;
             result = submit_and_wait => result,
-            result = self.observe_transaction(transaction, last_failure) => result,
+            result = Box::pin(self.observe_transaction(transaction, last_failure)) => result,
         }
     }
 
     /// Submits `transaction` to two endpoints, and then to each one in every retry interval. Neither the end of an
     /// interval nor another endpoint's reply cancels such a request, because its round trips can take longer.
-    ///
-    /// An error explains a timeout only if no endpoint has admitted `transaction` in the last three intervals.
     pub(crate) async fn resubmit_transaction(
         &self,
         transaction: &SignedTransaction,
@@ -171,20 +179,23 @@ impl Client {
     ) -> Result<(), ClientError> {
         let (endpoints, interval) = (self.get_endpoints(transaction.chain)?, self.get_retry_interval());
         let next_attempt = Instant::now() + interval;
-        let result = self.submit_transaction(transaction).await.map_err(|error| last_failure.record_error(error));
-        let admitted_at = &Mutex::new(result.ok().map(|()| Instant::now()));
-        sleep_until(next_attempt).await;
-        let submit = |rpc| async move {
-            self.submit_bytes(rpc, transaction).await?;
-            *admitted_at.lock() = Some(Instant::now());
-            Ok(None::<()>)
+        self.submit_transaction(transaction).await.unwrap_or_else(|error| last_failure.record_error(error));
+        let resubmission = async {
+            sleep_until(next_attempt).await;
+            let submit = |rpc| async move { self.submit_and_reserve(rpc, transaction).await.map(|_| None::<()>) };
+            endpoints.poll_each(interval, |error| last_failure.record_error(error), submit, |_| false).await;
         };
-        let record_error = |error| {
-            if admitted_at.lock().is_none_or(|at| at.elapsed() >= 3 * interval) {
-                last_failure.record_error(error);
+        let explain_refusals = async {
+            loop {
+                if last_failure.is_refusal()
+                    && let Err(error @ ClientError::InvalidTransaction(_)) = self.check_fee_cap(transaction).await
+                {
+                    last_failure.record_error(error);
+                }
+                sleep(interval).await;
             }
         };
-        endpoints.poll_each(interval, record_error, submit, |_| false).await;
+        tokio::join!(resubmission, explain_refusals);
         Ok(())
     }
 
@@ -204,13 +215,15 @@ impl Client {
         self.limit_finalization_time(transaction.hash, &last_failure, execution).await
     }
 
-    /// Fails if an endpoint reports a base fee above the fee cap of `transaction`.
+    /// Fails if two endpoints, or the only one that answers, report a base fee above the fee cap of `transaction`.
     async fn check_fee_cap(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
         let max_fee = Transaction::recover(transaction.raw.0.clone(), transaction.chain)?.max_fee_per_gas;
         let fetch_base_fee = |rpc: HttpClient| async move {
             Ok(rpc.request::<U64, _>("eth_baseFee", jsonrpsee::rpc_params![]).await?.to::<u64>())
         };
-        let base_fee = self.get_endpoints(transaction.chain)?.fetch_answers(1, fetch_base_fee).await?[0];
+        let mut base_fees = self.get_endpoints(transaction.chain)?.fetch_votes(|_, _| true, fetch_base_fee).await?;
+        base_fees.sort_unstable();
+        let base_fee = base_fees[base_fees.len().saturating_sub(2)];
         if max_fee < base_fee.into() { Err(TransactionError::FeeTooLow { max_fee, base_fee }.into()) } else { Ok(()) }
     }
 
@@ -256,22 +269,36 @@ impl Client {
         Ok(check_field("chain", chain, status.chain_id)?)
     }
 
+    /// Like [`Self::submit_bytes`]. No lookup finds a queued transaction, so its nonce is reserved past the next submission.
+    async fn submit_and_reserve(
+        &self,
+        rpc: HttpClient,
+        transaction: &SignedTransaction,
+    ) -> Result<Acceptance, ClientError> {
+        let acceptance = self.submit_bytes(rpc, transaction).await?;
+        if acceptance == Acceptance::Queued {
+            let key = ((transaction.chain, transaction.sender), transaction.nonce);
+            self.nonces.renew_reservation(key, self.get_retry_interval() * 2);
+        }
+        Ok(acceptance)
+    }
+
     pub(crate) async fn submit_bytes(
         &self,
         rpc: HttpClient,
         transaction: &SignedTransaction,
-    ) -> Result<(), ClientError> {
+    ) -> Result<Acceptance, ClientError> {
         // A signature covers only the chain id, so another network with that id would execute the bytes too.
         self.check_identity(&rpc, transaction.chain).await?;
         self.submissions.lock().record_submission(transaction, false);
-        match rpc.request::<Hash, _>("eth_sendRawTransaction", [&transaction.raw]).await.map_err(ClientError::from) {
+        let mut results = rpc.send_raw_transactions(vec![transaction.raw.clone()]).await?;
+        check_field("number of results", 1, results.len())?;
+        let SendResult::Error(error) = results.remove(0) else { return Ok(Acceptance::Admitted) };
+        match ErrorCode::from_code(error.code()) {
             // The node has admitted these bytes a moment ago.
-            Err(ClientError::Refused { code, .. })
-                if code == interlane_rpc_types::ErrorCode::TransactionDropped as i32 =>
-            {
-                Ok(())
-            }
-            result => result.map(drop),
+            Some(ErrorCode::TransactionDropped) => Ok(Acceptance::Admitted),
+            Some(ErrorCode::TransactionUnconfirmed) if error.data().is_none() => Ok(Acceptance::Queued),
+            _ => Err(RpcError::Call(error).into()),
         }
     }
 }

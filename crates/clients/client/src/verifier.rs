@@ -14,7 +14,8 @@ use interlane_primitives::{
     MessageId, NetworkId, QueueEntries, QueueId, QueueKind, Registry, ReturnReason,
 };
 use interlane_rpc_types::{
-    BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, OutcomeProof, RegistryProof, TransactionProof,
+    BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, MessageStep, OutcomeProof, RegistryProof,
+    TransactionProof,
 };
 use interlane_settlement::ConfigurationError;
 
@@ -142,22 +143,30 @@ impl Verifier {
         hash: Hash,
         proof: &TransactionProof,
     ) -> Result<TransactionReceipt, InvalidAnswer> {
-        self.verify_timed_receipt(chain, hash, proof).map(|(receipt, _)| receipt)
+        self.verify_receipt_step(chain, hash, proof).map(|(receipt, _)| receipt)
     }
 
     /// Like [`Self::verify_receipt`], and also returns the timestamp of the receipt's block, in milliseconds.
-    pub(crate) fn verify_timed_receipt(
+    pub(crate) fn verify_receipt_step(
         &self,
         chain: ChainId,
         hash: Hash,
         proof: &TransactionProof,
-    ) -> Result<(TransactionReceipt, u64), InvalidAnswer> {
+    ) -> Result<(TransactionReceipt, MessageStep), InvalidAnswer> {
         let block_hash = self.verify_commitment(chain, &proof.chain)?.block_hash;
         let receipt: ReceiptProof = codec::decode(&proof.receipt_proof)?;
         check_field("transaction", hash, receipt.hash)?;
         let logs = receipt.verify(block_hash)?;
-        let ReceiptProof { is_success, gas_used, header, .. } = receipt;
-        Ok((TransactionReceipt { hash, block_number: header.number, is_success, gas_used, logs }, header.timestamp_ms))
+        let ReceiptProof { is_success, gas_used, header, list_proof, .. } = receipt;
+        let receipt = TransactionReceipt { hash, block_number: header.number, is_success, gas_used, logs };
+        let step = MessageStep {
+            block_number: header.number,
+            timestamp_ms: header.timestamp_ms,
+            transaction_hash: hash,
+            transaction_index: list_proof.index,
+            follow_on_messages: receipt.list_message_ids(),
+        };
+        Ok((receipt, step))
     }
 
     /// Returns finalized counters of `chain` towards `peer`.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use futures::future::join_all;
 use interlane_client::{ChannelSummary, Client, ClientError, Partial};
 use interlane_primitives::{ChainId, QueueEntries, QueueKind};
-use interlane_rpc_types::{InterlaneApiClient, MessageStatus};
+use interlane_rpc_types::{ErrorCode, InterlaneApiClient, MessageStatus};
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 use serde::Serialize;
@@ -27,8 +27,20 @@ type ChannelKey = (ChainId, ChainId);
 pub(crate) struct ChannelRow {
     #[serde(flatten)]
     summary: ChannelSummary,
-    /// When the oldest open message was queued. It is looked up once the message has outlived a sample.
-    oldest_timestamp_ms: Option<u64>,
+    /// Of the oldest open message.
+    queuing_time: QueuingTime,
+}
+
+/// When a message was queued. That is looked up once the message has outlived a sample.
+#[derive(Clone, Copy, PartialEq, Serialize)]
+#[serde(rename_all = "camelCase")]
+enum QueuingTime {
+    Unknown,
+    /// After the previous sample.
+    New,
+    /// In a block that the nodes have pruned.
+    Pruned,
+    TimestampMs(u64),
 }
 
 impl ChannelRow {
@@ -62,7 +74,7 @@ impl ChannelSampler {
         }
         let omitted_chains: Vec<_> = failures.into_keys().collect();
         let mut rows: Vec<_> =
-            summaries.into_iter().map(|summary| ChannelRow { summary, oldest_timestamp_ms: None }).collect();
+            summaries.into_iter().map(|summary| ChannelRow { summary, queuing_time: QueuingTime::Unknown }).collect();
         let count_open = |row: &ChannelRow| row.summary.backlog.saturating_add(row.summary.return_backlog);
         rows.sort_by_key(|row| Reverse((count_open(row), row.summary.sent)));
 
@@ -72,7 +84,7 @@ impl ChannelSampler {
         if let Some((previous_time, previous_rows)) = previous {
             let (consumed_count, sampled) = draw_consumed_messages(&rows, &previous_rows);
             let latencies = join_all(sampled.into_iter().map(|(key, nonce)| fetch_latency_ms(client, key, nonce)));
-            let (latencies, ()) = tokio::join!(latencies, fill_oldest_timestamps(client, &mut rows, &previous_rows));
+            let (latencies, ()) = tokio::join!(latencies, fill_queuing_times(client, &mut rows, &previous_rows));
             let mut latencies: Vec<u64> = latencies.into_iter().flatten().collect();
             latencies.sort_unstable();
 
@@ -112,23 +124,28 @@ fn draw_consumed_messages(
     (count, positions.into_iter().map(locate_message).collect())
 }
 
-async fn fill_oldest_timestamps(client: &Client, rows: &mut [ChannelRow], previous: &BTreeMap<ChannelKey, ChannelRow>) {
+async fn fill_queuing_times(client: &Client, rows: &mut [ChannelRow], previous: &BTreeMap<ChannelKey, ChannelRow>) {
     let mut lookups = Vec::new();
     for row in rows {
-        let (key, oldest) = (row.get_key(), row.find_oldest_entry());
-        let Some((earlier, (kind, index))) = previous.get(&key).zip(oldest) else { continue };
-        let earlier_count = if kind == QueueKind::Returns { earlier.summary.returns } else { earlier.summary.sent };
-        row.oldest_timestamp_ms = earlier.oldest_timestamp_ms.filter(|_| earlier.find_oldest_entry() == oldest);
-        if index < earlier_count && row.oldest_timestamp_ms.is_none() && lookups.len() < MAX_AGE_LOOKUPS {
-            lookups
-                .push(async move { row.oldest_timestamp_ms = fetch_queuing_time_ms(client, key, kind, index).await });
+        let (key, earlier) = (row.get_key(), previous.get(&row.get_key()));
+        let Some(oldest @ (kind, index)) = row.find_oldest_entry() else { continue };
+        let count_entries =
+            |row: &ChannelRow| if kind == QueueKind::Returns { row.summary.returns } else { row.summary.sent };
+        let known = earlier.filter(|earlier| earlier.find_oldest_entry() == Some(oldest));
+        match known.map(|earlier| earlier.queuing_time) {
+            Some(time @ (QueuingTime::Pruned | QueuingTime::TimestampMs(_))) => row.queuing_time = time,
+            _ if index >= earlier.map_or(0, count_entries) => row.queuing_time = QueuingTime::New,
+            _ if lookups.len() < MAX_AGE_LOOKUPS => lookups.push(async move {
+                row.queuing_time = fetch_queuing_time(client, key, kind, index).await.unwrap_or(QueuingTime::Unknown);
+            }),
+            _ => {}
         }
     }
     join_all(lookups).await;
 }
 
 /// Returns when the message was queued whose entry, or whose return's, is at `index` of the channel's queue of `kind`.
-async fn fetch_queuing_time_ms(client: &Client, key: ChannelKey, kind: QueueKind, index: u64) -> Option<u64> {
+async fn fetch_queuing_time(client: &Client, key: ChannelKey, kind: QueueKind, index: u64) -> Option<QueuingTime> {
     let fetch_nonce = |rpc: HttpClient| async move {
         Ok(match rpc.get_delivery_proof(key.0, kind, index, 1).await?.0.delivery.entries {
             QueueEntries::Returns(returns) => returns.first().map(|entry| entry.nonce),
@@ -136,20 +153,25 @@ async fn fetch_queuing_time_ms(client: &Client, key: ChannelKey, kind: QueueKind
         })
     };
     let nonce = if kind == QueueKind::Returns { client.query_nodes(key.1, fetch_nonce).await.ok()?? } else { index };
-    Some(fetch_message(client, key, nonce).await?.queued?.timestamp_ms)
+    match fetch_message(client, key, nonce).await {
+        Ok(message) => Some(QueuingTime::TimestampMs(message?.queued?.timestamp_ms)),
+        Err(error) => error.has_code(ErrorCode::PrunedHistory).then_some(QueuingTime::Pruned),
+    }
 }
 
 /// A failed lookup leaves a gap in a sample, and the next sample repeats it.
-async fn fetch_message(client: &Client, (source, destination): ChannelKey, nonce: u64) -> Option<MessageStatus> {
-    client
-        .query_nodes(source, |rpc| async move { Ok(rpc.get_message_by_nonce(destination, nonce).await?) })
-        .await
-        .ok()?
+async fn fetch_message(
+    client: &Client,
+    (source, destination): ChannelKey,
+    nonce: u64,
+) -> Result<Option<MessageStatus>, ClientError> {
+    client.query_nodes(source, |rpc| async move { Ok(rpc.get_message_by_nonce(destination, nonce).await?) }).await
 }
 
 /// Returns the time from the block that queued a message to the block that consumed it.
 async fn fetch_latency_ms(client: &Client, key: ChannelKey, nonce: u64) -> Option<u64> {
-    let MessageStatus { id, destination, queued, mut delivered, .. } = fetch_message(client, key, nonce).await?;
+    let MessageStatus { id, destination, queued, mut delivered, .. } =
+        fetch_message(client, key, nonce).await.ok()??;
     if delivered.is_none() {
         let status = client.query_nodes(destination, |rpc| async move { Ok(rpc.get_message_status(id).await?) });
         delivered = status.await.ok()??.delivered;
@@ -164,7 +186,7 @@ mod tests {
     fn create_row(destination: u64, sent: u64, backlog: u64) -> ChannelRow {
         let (source, destination) = (ChainId(1), ChainId(destination));
         let summary = ChannelSummary { source, destination, sent, backlog, returns: 0, return_backlog: 0 };
-        ChannelRow { summary, oldest_timestamp_ms: None }
+        ChannelRow { summary, queuing_time: QueuingTime::Unknown }
     }
 
     #[test]

@@ -12,7 +12,6 @@ mod search;
 mod stalls;
 mod tracking;
 mod wallet_lookup;
-mod wallet_ranking;
 
 use std::io;
 use std::sync::Arc;

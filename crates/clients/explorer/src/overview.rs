@@ -6,8 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use interlane_client::ClientError;
 use interlane_client::parse::format_amount;
-use interlane_primitives::{ChainId, NetworkId};
-use interlane_rpc_types::{BaseProgress, NetworkFile};
+use interlane_primitives::{ChainId, NetworkId, NodeId};
+use interlane_rpc_types::{BaseProgress, NetworkFile, Role};
 use serde::Serialize;
 use tokio::time::sleep;
 
@@ -57,6 +57,7 @@ pub(crate) struct Overview {
     /// The explorer's clock at the time of the answer.
     pub now_ms: u64,
     chains: Vec<(ChainId, String)>,
+    sequencer_names: BTreeMap<NodeId, String>,
     pub base: Option<BaseProgress>,
     /// Newest first.
     events: VecDeque<Event>,
@@ -85,12 +86,22 @@ fn compute_interval(network: &NetworkFile) -> Duration {
     MIN_INTERVAL.max(INTERVAL_PER_CHAIN * network.rollups.len() as u32)
 }
 
+/// Names each sequencer by its address or, on a devnet, by its process. Those are listed in the registry's order.
+fn list_sequencer_names(network: &NetworkFile) -> BTreeMap<NodeId, String> {
+    let registry = &network.genesis.registry;
+    let mut names = network.peers.as_ref().map_or(&registry.addresses, |peers| &peers.addresses).clone();
+    let processes = network.nodes.iter().filter(|node| node.role == Role::Sequencer);
+    names.extend(registry.sequencers.iter().copied().zip(processes.map(|node| node.name.clone())));
+    names
+}
+
 impl Overview {
     pub fn new(network: &NetworkFile) -> Self {
         Self {
             network_id: network.genesis.compute_network_id(),
             interval_ms: compute_interval(network).as_millis(),
             chains: network.iter_chains().map(|chain| (chain.chain_id, chain.name.clone())).collect(),
+            sequencer_names: list_sequencer_names(network),
             ..Self::default()
         }
     }

@@ -11,8 +11,6 @@ use interlane_client::ClientError;
 use interlane_client::parse::{parse_address, parse_hexadecimal};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use interlane_rpc_types::{ErrorCode, Status};
-use jsonrpsee::http_client::HttpClient;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 
@@ -26,8 +24,6 @@ const MAX_RUNNING_SEARCHES: usize = 16;
 /// Running and waiting searches.
 const MAX_ADMITTED_SEARCHES: usize = 128;
 pub(crate) const MAX_CONCURRENT_LOOKUPS: usize = 32;
-const DEFAULT_WALLET_MESSAGES: usize = 25;
-const MAX_WALLET_MESSAGES: usize = 400;
 
 pub(crate) struct SearchQueue {
     admitted: Semaphore,
@@ -43,8 +39,10 @@ impl Default for SearchQueue {
 #[derive(Deserialize)]
 pub(crate) struct SearchRequest {
     query: String,
-    /// How many of a wallet's newest messages are listed.
+    /// How many of a wallet's messages are listed.
     limit: Option<usize>,
+    /// Where that list starts.
+    cursor: Option<String>,
 }
 
 #[derive(Default, Serialize)]
@@ -97,24 +95,6 @@ impl Explorer {
         chains.iter().map(|chain| chain.id).filter(|&id| self.client.network().find_chain(id).is_none()).collect()
     }
 
-    /// Returns the answers of several endpoints of `chain`, because one alone can omit or invent something.
-    pub(crate) async fn collect_answers<T, F>(
-        &self,
-        chain: ChainId,
-        request: impl Fn(HttpClient) -> F,
-    ) -> Result<Vec<T>, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        let answers = Mutex::new(Vec::new());
-        let store_answer = |answer| {
-            answers.lock().push(answer);
-            None::<()>
-        };
-        self.client.query_nodes(chain, |rpc| request(rpc).map(|result| result.map(store_answer))).await?;
-        Ok(answers.into_inner())
-    }
-
     /// Returns each of `keys`, in order, with its latest proved status.
     pub(crate) async fn track_messages(
         &self,
@@ -129,7 +109,7 @@ impl Explorer {
 
 pub(crate) async fn search_messages(
     State(explorer): State<Arc<Explorer>>,
-    Query(SearchRequest { query, limit }): Query<SearchRequest>,
+    Query(SearchRequest { query, limit, cursor }): Query<SearchRequest>,
 ) -> Result<Json<SearchResult>, (StatusCode, String)> {
     let describe_overload = |_| (StatusCode::TOO_MANY_REQUESTS, "Too many searches are waiting.".to_owned());
     let _admission = explorer.searches.admitted.try_acquire().map_err(describe_overload)?;
@@ -139,8 +119,9 @@ pub(crate) async fn search_messages(
         32 => explorer.find_hash(Hash::from_slice(&bytes)).boxed().await,
         20 => {
             let wallet = parse_address(&query).map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))?;
-            let limit = limit.unwrap_or(DEFAULT_WALLET_MESSAGES).clamp(1, MAX_WALLET_MESSAGES);
-            explorer.find_wallet(wallet, limit, (2 * limit).min(MAX_WALLET_MESSAGES)).boxed().await
+            let cursor = cursor.as_deref().map(str::parse).transpose();
+            let cursor = cursor.map_err(|error| (StatusCode::BAD_REQUEST, format!("Invalid cursor: {error}")))?;
+            explorer.find_wallet(wallet, cursor, limit).boxed().await
         }
         _ => {
             let expected = "a message id or transaction hash (64 hexadecimal digits), or an address (40)";

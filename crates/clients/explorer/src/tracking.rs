@@ -1,5 +1,6 @@
 //! Follows proved messages. A proved status is irrevocable, so the latest one outlives any outage or lagging node.
 
+use std::borrow::Borrow;
 use std::collections::BTreeSet;
 
 use interlane_client::{ClientError, Outcome};
@@ -38,6 +39,12 @@ pub(crate) struct TrackedMessage {
 impl From<MessageStatus> for TrackedMessage {
     fn from(message: MessageStatus) -> Self {
         Self { message, unavailable_chain: None, proofs: StepProofs::default() }
+    }
+}
+
+impl Borrow<MessageStatus> for TrackedMessage {
+    fn borrow(&self) -> &MessageStatus {
+        &self.message
     }
 }
 

@@ -5,7 +5,9 @@ import { createElement, formatCount, formatDuration, setChildren } from "./eleme
 const WIDTH = 640;
 const PLOT = { left: 52, right: WIDTH - 6, top: 8, bottom: 158 };
 const MAX_HEAT_MAP_CHAINS = 48;
-const LABEL_WIDTH = 76;
+const MAX_LABEL_CHARACTERS = 16;
+/** An upper estimate, as a share of the font size. */
+const CHARACTER_WIDTH = 0.62;
 const MAX_CELL_SIZE = 72;
 
 /** The lowest value of each colour level from 1 on, with its label. */
@@ -22,7 +24,7 @@ const HEAT_LEVELS = {
     [2000, "2 s+"],
     [5000, "5 s+"],
     [30_000, "30 s+"],
-    [300_000, "5 min+"],
+    [300_000, "5\u00a0min+"],
   ],
 };
 
@@ -56,9 +58,16 @@ export function drawLines(id, seriesPair, endMs, windowMs) {
   );
 }
 
-/** Returns the age of a channel's oldest message, or null if it has not been looked up. */
-export function getOldestAgeMs({ oldestTimestampMs }, base) {
-  return oldestTimestampMs == null || base == null ? null : base.headTimestampMs - oldestTimestampMs;
+/** Returns the age of a channel's oldest open message, which is infinite if its block is pruned, or null if unknown. */
+export function getOldestAgeMs({ queuingTime }, base) {
+  if (typeof queuingTime === "string") return { new: 1, pruned: Infinity, unknown: null }[queuingTime];
+  return base && Math.max(1, base.headTimestampMs - queuingTime.timestampMs);
+}
+
+export function describeOldestAge(channel, base) {
+  const ageMs = getOldestAgeMs(channel, base);
+  if (ageMs === Infinity) return "beyond the retention";
+  return channel.queuingTime === "new" ? "new" : ageMs == null ? "unknown" : formatDuration(ageMs);
 }
 
 function selectChains({ chains, channels }) {
@@ -70,25 +79,39 @@ function selectChains({ chains, channels }) {
   return chains.filter(([id]) => selected.has(id));
 }
 
-function buildGrid(svg, chains) {
-  const size = Math.min(MAX_CELL_SIZE, (WIDTH - LABEL_WIDTH) / chains.length);
-  const cellWidth = (WIDTH - LABEL_WIDTH) / chains.length;
-  const isRotated = cellWidth < LABEL_WIDTH;
-  const top = isRotated ? LABEL_WIDTH - 16 : 20;
+/** Keeps the end of a long `name`, in which numbered chains differ. */
+function shortenName(name) {
+  const half = MAX_LABEL_CHARACTERS / 2;
+  return name.length > MAX_LABEL_CHARACTERS ? `${name.slice(0, half - 1)}…${name.slice(-half)}` : name;
+}
+
+function buildGrid(svg, chains, maxFontSize) {
+  const labels = chains.map(([, name]) => shortenName(name));
+  const labelLength = Math.max(...labels.map(({ length }) => length)) * CHARACTER_WIDTH;
+  // A label is no higher than its row.
+  const fontSize = Math.min(maxFontSize, WIDTH / (chains.length + labelLength));
+  const labelWidth = labelLength * fontSize + 6;
+  const cellWidth = (WIDTH - labelWidth) / chains.length;
+  const [size, isRotated] = [Math.min(MAX_CELL_SIZE, cellWidth), cellWidth < labelWidth];
+  const top = isRotated ? labelWidth : fontSize + 9;
   svg.setAttribute("viewBox", `0 0 ${WIDTH} ${top + size * chains.length}`);
-  const buildRow = ([source, name], row) => [
-    createElement("text", { x: LABEL_WIDTH - 6, y: top + (row + 0.5) * size + 3, "text-anchor": "end" }, name),
+  const createLabel = (index, x, y, angle, anchor) =>
     createElement(
       "text",
-      {
-        transform: `translate(${LABEL_WIDTH + (row + 0.5) * cellWidth + 3} ${top - 6}) rotate(${isRotated ? -90 : 0})`,
-        "text-anchor": isRotated ? "start" : "middle",
-      },
-      name,
+      { transform: `translate(${x} ${y}) rotate(${angle})`, "text-anchor": anchor, "font-size": fontSize },
+      labels[index],
+    );
+  const buildRow = ([source], row) => [
+    createLabel(row, labelWidth - 6, top + (row + 0.5) * size + 3, 0, "end"),
+    createLabel(
+      row,
+      labelWidth + (row + 0.5) * cellWidth + 3,
+      top - 6,
+      ...(isRotated ? [-90, "start"] : [0, "middle"]),
     ),
     ...chains.map(([destination], column) =>
       createElement("rect", {
-        x: LABEL_WIDTH + column * cellWidth,
+        x: labelWidth + column * cellWidth,
         y: top + row * size,
         width: cellWidth - 1.5,
         height: size - 1.5,
@@ -103,26 +126,28 @@ function buildGrid(svg, chains) {
 /** Colours the cells by the selected metric, and describes the cell that has the pointer or the focus. */
 export function drawHeatMap(overview, getChainName) {
   const [svg, chains] = [document.getElementById("heat-map"), selectChains(overview)];
-  if (svg.dataset.chains !== String(chains)) buildGrid(svg, chains);
-  svg.dataset.chains = chains;
+  const fontSize = parseFloat(getComputedStyle(svg).fontSize);
+  const layout = String([fontSize, chains]);
+  if (svg.dataset.layout !== layout) buildGrid(svg, chains, fontSize);
+  svg.dataset.layout = layout;
 
   const metric = document.querySelector("[name=metric]:checked").value;
   const channels = new Map(overview.channels.map((channel) => [`${channel.source}-${channel.destination}`, channel]));
   const getLevel = (channel) => {
     const openCount = channel.backlog + channel.returnBacklog;
-    const value =
-      metric === "backlog" ? openCount : Math.max(getOldestAgeMs(channel, overview.base), Math.sign(openCount));
-    return HEAT_LEVELS[metric].filter(([lowest]) => value >= lowest).length;
+    const value = metric === "backlog" || openCount === 0 ? openCount : getOldestAgeMs(channel, overview.base);
+    return value == null ? "unknown" : HEAT_LEVELS[metric].filter(([lowest]) => value >= lowest).length;
   };
   for (const cell of svg.querySelectorAll("rect")) {
     const channel = channels.get(cell.dataset.channel);
     cell.setAttribute("class", channel ? `level-${getLevel(channel)}` : "unused");
     if (channel) cell.setAttribute("tabindex", 0);
   }
-  const labels = ["empty", ...HEAT_LEVELS[metric].map(([, label]) => label)];
+  const legend = [...["empty", ...HEAT_LEVELS[metric].map(([, label]) => label)].entries()];
+  if (metric === "age") legend.push(["unknown", "unknown"]);
   setChildren(
     "heat-legend",
-    ...labels.flatMap((label, level) => [createElement("i", { class: `level-${level}` }), label]),
+    ...legend.flatMap(([level, label]) => [createElement("i", { class: `level-${level}` }), label]),
   );
 
   svg.onpointerover = () => {
@@ -132,13 +157,13 @@ export function drawHeatMap(overview, getChainName) {
         "heat-detail",
         `Sources are rows and destinations are columns, for ${chains.length} of ${overview.chains.length} chains. Point at a cell for its counters.`,
       );
-    const ageMs = getOldestAgeMs(channel, overview.base);
     const counters = [
       `${formatCount(channel.sent)} sent`,
       `${formatCount(channel.backlog)} undelivered`,
       `${formatCount(channel.returnBacklog)} returns unpaid`,
     ];
-    if (ageMs != null) counters.push(`oldest ${formatDuration(ageMs)}`);
+    if (channel.backlog + channel.returnBacklog > 0)
+      counters.push(`oldest ${describeOldestAge(channel, overview.base)}`);
     setChildren(
       "heat-detail",
       `${getChainName(channel.source)} → ${getChainName(channel.destination)}: ${counters.join(", ")}`,

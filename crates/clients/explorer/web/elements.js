@@ -12,17 +12,25 @@ export function createElement(tag, attributes = {}, ...children) {
   return element;
 }
 
-/** Gives `element` the children of `updated`. Nodes that did not change stay, which keeps the selection and the focus. */
+/**
+ * Gives `element` the children of `updated`. Nodes that did not change stay, which keeps the selection and the focus.
+ * A node with `data-key` is matched by that, and any other by its index.
+ */
 function patchChildren(element, updated) {
-  const [oldNodes, newNodes] = [[...element.childNodes], [...updated.childNodes]];
-  oldNodes.slice(newNodes.length).forEach((node) => node.remove());
+  const [newNodes, getKey] = [[...updated.childNodes], (node) => node?.dataset?.key];
+  const newKeys = new Set(newNodes.map(getKey));
+  const keyedNodes = new Map([...element.childNodes].filter(getKey).map((node) => [getKey(node), node]));
+  keyedNodes.forEach((node, key) => newKeys.has(key) || node.remove());
   newNodes.forEach((node, index) => {
-    const oldNode = oldNodes[index];
-    if (!oldNode) return element.append(node);
+    const nextNode = element.childNodes[index] ?? null;
+    const oldNode = getKey(node) === getKey(nextNode) ? nextNode : keyedNodes.get(getKey(node));
+    if (!oldNode) return element.insertBefore(node, nextNode);
+    if (oldNode !== nextNode) element.insertBefore(oldNode, nextNode);
     if (node.nodeName === "DETAILS") node.open = oldNode.open;
     if (oldNode.cloneNode(false).isEqualNode(node.cloneNode(false))) patchChildren(oldNode, node);
     else oldNode.replaceWith(node);
   });
+  [...element.childNodes].slice(newNodes.length).forEach((node) => node.remove());
 }
 
 /** Replaces the contents of the element with `id`. */
@@ -36,10 +44,13 @@ function escapeText(text) {
   return text.replace(/[\p{Cc}\p{Cf}\p{Zl}\p{Zp}]/gu, escapeCharacter);
 }
 
-export function createTable(headings, rows, emptyText) {
-  const createRow = (tag, cells) => createElement("tr", {}, ...cells.map((cell) => createElement(tag, {}, cell)));
+/** With `keys`, a row keeps its element while rows are added before it. */
+export function createTable(headings, rows, emptyText, keys = []) {
+  const createRow = (tag, cells, key) =>
+    createElement("tr", key ? { "data-key": key } : {}, ...cells.map((cell) => createElement(tag, {}, cell)));
   if (rows.length === 0) return createElement("small", {}, emptyText);
-  return createElement("table", {}, createRow("th", headings), ...rows.map((cells) => createRow("td", cells)));
+  const body = rows.map((cells, index) => createRow("td", cells, keys[index]));
+  return createElement("table", {}, createRow("th", headings), ...body);
 }
 
 export function createSection(heading, ...children) {

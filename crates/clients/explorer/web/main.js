@@ -69,8 +69,11 @@ async function pollOverview() {
   for (let isFirst = true; ; isFirst = false) {
     if (isFirst || !document.hidden) {
       const overview = await fetchJson("api/overview", AbortSignal.timeout(OVERVIEW_TIMEOUT_MS)).catch(() => null);
+      const isOtherNetwork = overview && server.overview && overview.networkId !== server.overview.networkId;
       Object.assign(server, { hasFailed: !overview }, overview && { overview, receivedMs: Date.now() });
-      renderPage();
+      // What was proved on a devnet that has been wiped says nothing about its successor.
+      if (isOtherNetwork) search = { query: "" };
+      (isOtherNetwork ? showPage : renderPage)();
     }
     await sleep(isFirst ? FIRST_REFRESH_MS : REFRESH_INTERVAL_MS);
   }
@@ -100,8 +103,8 @@ function showPage() {
   navigation.abort();
   navigation = new AbortController();
   const parameters = new URLSearchParams(location.hash.slice(1));
-  const query = parameters.get("query") ?? "";
-  search = query === search.query ? search : { query };
+  const [query, cursor] = [parameters.get("query") ?? "", parameters.get("cursor")];
+  search = query === search.query && cursor === search.cursor ? search : { query, cursor };
   document.title = query ? `${shortenHash(query)} · Interlane explorer` : "Interlane explorer";
   document.getElementById("query").value = query;
   document.getElementById("overview").hidden = query !== "";

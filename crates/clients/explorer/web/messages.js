@@ -176,9 +176,10 @@ export function renderMessageList({ messages, assets, wallet }, { getChainName }
     `${getChainName(message.source)} → ${getChainName(message.destination)}`,
     message.content && describeCounterparty(message.content),
     message.content && formatAmount(message.content, assets),
-    message.queued && formatTime(message.queued.timestampMs),
+    message.queued ? formatTime(message.queued.timestampMs) : "unknown",
     createBadge(message),
   ]);
-  const table = createTable(["Message", "Channel", "Counterparty", "Amount", "Queued", "Status"], rows);
+  const keys = messages.map(({ id }) => id);
+  const table = createTable(["Message", "Channel", "Counterparty", "Amount", "Queued", "Status"], rows, "", keys);
   return createElement("div", { class: "scroll messages" }, table);
 }

@@ -1,6 +1,6 @@
 /** The front page. */
 
-import { drawHeatMap, drawLines, getOldestAgeMs } from "./charts.js";
+import { describeOldestAge, drawHeatMap, drawLines, getOldestAgeMs } from "./charts.js";
 import {
   createDefinition,
   createElement,
@@ -69,14 +69,14 @@ function describeEmptyBacklog(overview) {
 function renderWaits(overview, getChainName) {
   const { channels, base } = overview;
   const waiting = channels.filter((channel) => channel.backlog + channel.returnBacklog > 0);
-  waiting.sort((left, right) => getOldestAgeMs(right, base) - getOldestAgeMs(left, base));
+  waiting.sort((left, right) => getOldestAgeMs(right, base) - getOldestAgeMs(left, base) || 0);
   const rows = waiting
     .slice(0, MAX_LISTED_WAITS)
     .map((channel) => [
       `${getChainName(channel.source)} → ${getChainName(channel.destination)}`,
       formatCount(channel.backlog),
       formatCount(channel.returnBacklog),
-      getOldestAgeMs(channel, base) == null ? "–" : formatDuration(getOldestAgeMs(channel, base)),
+      describeOldestAge(channel, base),
     ]);
   setChildren(
     "waits",
@@ -111,5 +111,8 @@ export function renderOverview(overview, getChainName) {
     "events",
     createTable(["Seen at", "Height", "Event"], eventRows, "None since the explorer was first opened."),
   );
-  setChildren("leader", base?.leader ? `Leader ${shortenHash(base.leader)}` : "");
+  setChildren(
+    "leader",
+    base?.leader ? `Leader ${overview.sequencerNames[base.leader] ?? shortenHash(base.leader)}` : "",
+  );
 }

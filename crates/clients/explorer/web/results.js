@@ -57,7 +57,7 @@ function listGaps({ unavailableChains, prunedChains }, getChainName) {
     unavailableChains.length > 0 &&
       `No node of ${formatChains(unavailableChains, getChainName)} answers, so its part is unknown. Retrying.`,
     prunedChains.length > 0 &&
-      `The nodes of ${formatChains(prunedChains, getChainName)} have pruned old blocks, whose payments cannot be found.`,
+      `The nodes of ${formatChains(prunedChains, getChainName)} have pruned old blocks, whose finished payments cannot be found.`,
   ];
 }
 
@@ -69,8 +69,8 @@ function listWalletNotes({ messages, wallet, unavailableChains, prunedChains }, 
         : "No finalized message from or to this address was found."),
     wallet.pendingChains.length > 0 &&
       `This address has transactions on ${formatChains(wallet.pendingChains, getChainName)} that are not final yet, and may be payments.`,
-    !wallet.isBacklogScanned && "Not every undelivered message was examined, so an incoming payment may be missing.",
-    wallet.hasOlderMessages && "This address has older messages.",
+    !wallet.isExhaustive && "Not every queue and index could be read to its end, so a payment may be missing.",
+    wallet.nextPage && "This address has older messages.",
     "Transfers within one chain are not listed.",
     "A payment is listed once its source has finalized it. Until then, search for its transaction hash.",
   ];
@@ -141,8 +141,8 @@ export function renderResult(result, context) {
     ...(wallet ? listWalletNotes : listHashNotes)(result, context.getChainName),
     ...listGaps(result, context.getChainName),
   ];
-  const nextPage = wallet?.nextLimit && {
-    href: `#${new URLSearchParams({ query: context.query, limit: wallet.nextLimit })}`,
+  const nextPage = wallet?.nextPage && {
+    href: `#${new URLSearchParams({ query: context.query, ...wallet.nextPage })}`,
   };
   return [
     createSection(

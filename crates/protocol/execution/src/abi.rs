@@ -76,19 +76,29 @@ pub fn decode_interoperable_address(bytes: &[u8]) -> Option<(ChainId, Address)> 
 
 /// Describes revert data in words if it is an `Error(string)`, a panic, or an error of the gateway or an asset.
 pub fn describe_revert(data: &[u8]) -> Option<String> {
-    // The derived form is `Name(Name { fields })`.
-    let strip_variant = |text: String| Some(text.split_once('(')?.1.strip_suffix(')')?.to_owned());
+    // The derived form is `Name(Name { fields })`, or `Name(Name)` without fields. The result is Solidity's.
+    let format_error = |text: String| {
+        let error = text.split_once('(')?.1.strip_suffix(')')?;
+        let (name, fields) = error.strip_suffix(" }").and_then(|error| error.split_once(" { ")).unwrap_or((error, ""));
+        Some(format!("{name}({fields})"))
+    };
     if let Ok(error) = IGateway::IGatewayErrors::abi_decode(data) {
         let advice = match error {
             IGateway::IGatewayErrors::InsufficientGasForFee(_) => "; raise the gas limit or the priority fee",
             IGateway::IGatewayErrors::ChannelRateExceeded(_) => "; send again in a few seconds",
+            IGateway::IGatewayErrors::RecipientHasNoCode(_) => {
+                "; only a contract takes a call, so pay a wallet without one"
+            }
             _ => "",
         };
-        Some(strip_variant(format!("{error:?}"))? + advice)
+        Some(format_error(format!("{error:?}"))? + advice)
     } else if let Ok(error) = IERC20::IERC20Errors::abi_decode(data) {
-        strip_variant(format!("{error:?}"))
+        format_error(format!("{error:?}"))
     } else {
         match alloy_sol_types::GenericContractError::abi_decode(data).ok()? {
+            alloy_sol_types::ContractError::Revert(revert) if revert.reason.trim().is_empty() => {
+                Some("the contract gave an empty reason".into())
+            }
             alloy_sol_types::ContractError::Revert(revert) => Some(revert.reason),
             other => Some(other.to_string()),
         }

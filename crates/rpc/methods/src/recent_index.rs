@@ -123,7 +123,7 @@ impl Generation {
             self.receipts.insert(receipt.hash, summary);
         }
         for step in iter_steps(block) {
-            let status = Arc::new(describe_finalized_step(&block.header, step));
+            let status = Arc::new(describe_finalized_step(block, step));
             self.message_bytes += count_status_bytes(&status);
             let status = self.messages.remove(&step.id).into_iter().fold(status, merge_statuses);
             self.messages.insert(step.id, status);

@@ -71,6 +71,9 @@ pub struct MessageStep {
     pub timestamp_ms: u64,
     /// The transaction whose receipt holds the step's logs.
     pub transaction_hash: Hash,
+    /// Of that transaction in its block.
+    #[serde(default)]
+    pub transaction_index: u64,
     /// The messages that the recipient or the sender's callback sent in this step.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub follow_on_messages: Vec<MessageId>,

@@ -11,13 +11,27 @@ import { createRequest, postJson } from "./rpc.js";
 /** Returns a request's result, or throws its JSON-RPC error. */
 export type Answer = (method: string, params: any[], request?: IncomingMessage) => any;
 
-/** Starts an endpoint that answers each request with `answer`, and returns its URL. */
+const formatError = ({ code, message, data }: any) => ({
+  code: typeof code === "number" ? code : -32603,
+  message,
+  data,
+});
+
+/**
+ * Starts an endpoint that answers each request with `answer`, and returns its URL. `answer` gets each transaction of
+ * `interlane_sendRawTransactions` as a call of `eth_sendRawTransaction`.
+ */
 export async function startLyingEndpoint(context: TestContext, answer: Answer) {
   const server = createServer(async (request, response) => {
     if (request.method !== "POST") return void response.writeHead(400).end();
     const { id, method, params = [] } = (await json(request).catch(() => ({}))) as any;
-    const reply = await (async () => ({ result: await answer(method, params, request) }))().catch(
-      ({ code, message, data }) => ({ error: { code: typeof code === "number" ? code : -32603, message, data } }),
+    const callAnswer = async (method: string, params: unknown[]) => answer(method, params, request);
+    const sendItem = (raw: string) => callAnswer("eth_sendRawTransaction", [raw]).catch(formatError);
+    const result =
+      method === "interlane_sendRawTransactions" ? Promise.all(params[0].map(sendItem)) : callAnswer(method, params);
+    const reply = await result.then(
+      (result) => ({ result }),
+      (error) => ({ error: formatError(error) }),
     );
     response.setHeader("content-type", "application/json");
     response.end(JSON.stringify({ jsonrpc: "2.0", id, ...reply }));

@@ -293,7 +293,7 @@ fn find_repeated<T: PartialEq>(votes: &[T]) -> Option<usize> {
 }
 
 /// Returns the text of `error` without the URL that `Endpoint` puts before the cause of its unavailability.
-fn describe_cause(error: &ClientError) -> String {
+pub(super) fn describe_cause(error: &ClientError) -> String {
     match error {
         ClientError::Unavailable(text) => text.split_once(": ").map_or(text.as_str(), |(_, cause)| cause).to_owned(),
         _ => error.to_string(),

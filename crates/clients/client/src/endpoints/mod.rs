@@ -14,8 +14,10 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_network::Hedge;
 use jsonrpsee::http_client::HttpClient;
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use self::answers::describe_cause;
 use self::endpoint::Endpoint;
 pub use self::endpoint::LatencySample;
 pub use self::url::EndpointUrl;
@@ -91,6 +93,8 @@ impl Endpoints {
 
     /// Repeats `request` on each endpoint independently, every `interval`, until that endpoint has a result. Returns
     /// once `is_sufficient` accepts the results, which may be never. No endpoint can delay another.
+    ///
+    /// `record_error` gets only errors that [`Self::is_credible`] accepts.
     pub async fn poll_each<T, F>(
         &self,
         interval: Duration,
@@ -101,16 +105,18 @@ impl Endpoints {
     where
         F: Future<Output = Reply<Option<T>>>,
     {
-        let record_error = &record_error;
+        let (record_error, causes) = (&record_error, &Mutex::new(vec![None; self.0.len()]));
         let (request, mut running, mut results) = (&request, FuturesUnordered::new(), Vec::new());
-        for endpoint in &self.0 {
+        for (index, endpoint) in self.0.iter().enumerate() {
             running.push(async move {
                 loop {
                     let next_poll = Instant::now() + interval;
-                    match endpoint.send_request(request).await {
+                    let reply = endpoint.send_request(request).await;
+                    causes.lock()[index] = reply.as_ref().err().map(describe_cause);
+                    match reply {
                         Ok(Some(result)) => return result,
-                        Ok(None) => {}
-                        Err(error) => record_error(error),
+                        Err(error) if Self::is_credible(&causes.lock(), index) => record_error(error),
+                        Ok(None) | Err(_) => {}
                     }
                     sleep_until(next_poll).await;
                 }
@@ -123,5 +129,14 @@ impl Endpoints {
             }
         }
         std::future::pending().await
+    }
+
+    /// Returns whether the cause at `index` of each endpoint's latest `causes` is shared by another endpoint, or else
+    /// is one of a majority's, of which no two are equal.
+    fn is_credible(causes: &[Option<String>], index: usize) -> bool {
+        let count_equal = |cause: &Option<String>| causes.iter().filter(|other| *other == cause).count();
+        let failures = Vec::from_iter(causes.iter().filter(|cause| cause.is_some()));
+        let are_distinct = failures.iter().all(|cause| count_equal(cause) == 1);
+        count_equal(&causes[index]) >= 2 || (are_distinct && failures.len() > causes.len() / 2)
     }
 }

@@ -368,7 +368,7 @@ pub fn list_step_results(receipt: &Receipt) -> Vec<bool> {
 /// Returns the name of the error with which `receipt` failed.
 pub fn get_error_name(receipt: &Receipt) -> String {
     assert!(!receipt.is_success);
-    describe_revert(&receipt.revert_data).unwrap().split(" {").next().unwrap().to_owned()
+    describe_revert(&receipt.revert_data).unwrap().split('(').next().unwrap().to_owned()
 }
 
 pub fn list_return_reasons(receipts: &[Receipt]) -> Vec<Option<ReturnReason>> {

@@ -229,7 +229,7 @@ fn estimate_is_sufficient_and_close() {
     let input = create_payment(ChainId(9), TOKEN, 1).abi_encode().into();
     let request = CallRequest { from: runner, to: Some(GATEWAY_ADDRESS), input, ..CallRequest::default() };
     let error = network.states[&A].estimate_gas(&request, &network.registry).unwrap_err();
-    assert_eq!(error.to_string(), "execution reverted: UnknownChain { chainId: 9 }");
+    assert_eq!(error.to_string(), "execution reverted: UnknownChain(chainId: 9)");
 }
 
 #[test]

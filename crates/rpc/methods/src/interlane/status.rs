@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use interlane_channel::OutboxStore;
 use interlane_execution::abi::describe_revert;
-use interlane_execution::{BlockHeader, ChainBlock, ChainState};
+use interlane_execution::{ChainBlock, ChainState};
 use interlane_history::{HistoryError, Step, StepKind, Term, iter_steps};
 use interlane_primitives::{Address, ChainId, ChannelRecord, Hash, MessageId, QueueEntries, QueueId, QueueKind};
 use interlane_rpc_types::{ErrorCode, MessagePage, MessageStatus, MessageStep, PageCursor, PageRequest, Status};
@@ -49,13 +49,14 @@ pub(super) fn create_status(
     }
 }
 
-/// Returns what `step`, in the block with `header`, says about its message.
-fn describe_step(header: &BlockHeader, step: Step, status: Status) -> MessageStatus {
-    let Step { id, peer, nonce, receipt, .. } = step;
+/// Returns what `step`, of a receipt of `block`, says about its message.
+fn describe_step(block: &ChainBlock, step: Step, status: Status) -> MessageStatus {
+    let (Step { id, peer, nonce, receipt, .. }, header) = (step, &block.header);
     let mut location = MessageStep {
         block_number: header.number,
         timestamp_ms: header.timestamp_ms,
         transaction_hash: receipt.hash,
+        transaction_index: block.receipts.element_offset(receipt).expect("`step` borrows from `block`") as u64,
         follow_on_messages: Vec::new(),
     };
     if !matches!(step.kind, StepKind::Queued(_)) {
@@ -80,13 +81,13 @@ fn describe_step(header: &BlockHeader, step: Step, status: Status) -> MessageSta
     }
 }
 
-pub(crate) fn describe_finalized_step(header: &BlockHeader, step: Step) -> MessageStatus {
-    describe_step(header, step, get_status_after(step.kind))
+pub(crate) fn describe_finalized_step(block: &ChainBlock, step: Step) -> MessageStatus {
+    describe_step(block, step, get_status_after(step.kind))
 }
 
 /// Returns what the finalized `block` says about the message with `id`.
 pub(crate) fn describe_message(block: &ChainBlock, id: MessageId) -> Option<MessageStatus> {
-    Some(describe_finalized_step(&block.header, iter_steps(block).find(|step| step.id == id)?))
+    Some(describe_finalized_step(block, iter_steps(block).find(|step| step.id == id)?))
 }
 
 pub(super) fn find_channel(state: &ChainState, peer: ChainId) -> ChannelRecord {
@@ -191,7 +192,7 @@ impl View {
         let find_pending = || {
             let (block, index) = self.find_speculative_receipt(id)?;
             let step = Step::iter_queued(&block.receipts[index]).find(|step| step.id == id)?;
-            Some(describe_step(&block.header, step, Status::Pending))
+            Some(describe_step(&block, step, Status::Pending))
         };
         // A block enters the history before it leaves the speculative ones, so this order misses none.
         let find_newer = || self.iter_newer_blocks().find_map(|block| describe_message(&block, id));
@@ -250,7 +251,7 @@ impl View {
         }
         Ok(self.find_pending_receipt(hash).map(|(block, index)| {
             let steps = Step::iter_queued(&block.receipts[index]);
-            steps.map(|step| describe_step(&block.header, step, Status::Pending)).collect()
+            steps.map(|step| describe_step(&block, step, Status::Pending)).collect()
         }))
     }
 
