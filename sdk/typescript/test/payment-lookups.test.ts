@@ -275,19 +275,18 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
     await waitUntil("the calls", async () => (await wallet.getTransactionCount(filler)) === firstNonce + count);
   };
   await executeCalls({ data: LARGE_LOG_CODE, gas: 16_000_000n }, LARGE_LOG_COUNT);
-  // Their block also ends the full segment.
   await executeCalls(send, QUEUE_GROUP_SIZE);
   const waitForPruning = (method: string, ...params: unknown[]) =>
     waitUntil(`the pruning of ${method}`, async () => {
       const answers = await Promise.all(source.rpcUrls.map((url) => postJson(url, createRequest(method, params))));
       return answers.every(({ error }) => error?.code === 4444);
     });
-  for (const url of source.rpcUrls) {
-    await waitUntil(
-      "the pruning",
-      async () => (await getResult(url, "interlane_getNodeStatus")).earliestBlock > lastBlock,
-    );
-  }
+  const isPruned = async (url: string) => (await getResult(url, "interlane_getNodeStatus")).earliestBlock > lastBlock;
+  await waitUntil("the pruning", async () => {
+    // Only a later write ends the full segment.
+    await executeCalls({ to: filler.address }, 1);
+    return (await Promise.all(source.rpcUrls.map(isPruned))).every(Boolean);
+  });
   // A node keeps recent statuses in memory for a minute.
   await killNodes("operator-0", "verifier-0", "verifier-1", "verifier-2")();
   await waitForPruning("interlane_getMessageStatus", executed.id);
