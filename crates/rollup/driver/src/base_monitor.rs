@@ -104,12 +104,6 @@ impl BaseMonitor {
         self.status.read().finalized.clone()
     }
 
-    /// Returns how much later than the fastest recent block the head arrived.
-    pub fn get_arrival_lag(&self) -> Duration {
-        let status = self.status.read();
-        status.head_received_at - status.head_produced_at
-    }
-
     /// Waits until the head is at or above `height`.
     pub async fn wait_for_height(&self, height: Height) {
         wait_until(&self.head_changed, || (self.status.read().head.header.height >= height).then_some(())).await;

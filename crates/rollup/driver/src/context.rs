@@ -15,7 +15,6 @@ use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
 use crate::headers::FinalizedHeaders;
-use crate::pace::PaceMonitor;
 use crate::{Config, StorageError};
 
 /// A replica that is further behind subscribes again, and fetches the batches that it has missed.
@@ -31,7 +30,6 @@ pub(crate) struct NodeContext {
     pub parameters: Parameters,
     pub base_client: BaseClient,
     pub base: BaseMonitor,
-    pub pace: PaceMonitor,
     pub headers: Arc<FinalizedHeaders>,
     pub state_budget: Arc<MemoryBudget>,
     pub state_history: StateHistory,
@@ -50,7 +48,6 @@ impl NodeContext {
             network: network.clone(),
             parameters: config.genesis.parameters,
             base: BaseMonitor::new(runtime.clone(), base_client.light_client(), network.has_upstream()),
-            pace: PaceMonitor::default(),
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
             state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,

@@ -142,11 +142,6 @@ impl ChainHandle {
         self.tracker().check_ready()
     }
 
-    /// Checks that the node takes transactions. An operator that its verifiers outpace only answers queries.
-    pub fn check_pace(&self) -> Result<(), NotReady> {
-        self.tracker().check_pace()
-    }
-
     /// Returns the finalized blocks and outbox entries. They always reach the finalized state.
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {
         self.tracker().get_history()

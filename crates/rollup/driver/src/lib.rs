@@ -32,7 +32,6 @@ mod maintenance;
 mod memory_limit;
 mod mempool_source;
 mod node;
-mod pace;
 mod past_states;
 mod persistence;
 mod preparation;

@@ -41,10 +41,6 @@ impl ChainSource for ChainTracker {
         ChainTracker::check_ready(self)
     }
 
-    fn check_pace(&self) -> Result<(), NotReady> {
-        ChainTracker::check_pace(self)
-    }
-
     fn get_admission_states(&self) -> Result<(ChainState, ChainState), NotReady> {
         ChainTracker::get_admission_states(self)
     }
@@ -54,11 +50,7 @@ impl ChainSource for ChainTracker {
     }
 
     fn measure_load(&self, now: Instant) -> ChainLoad {
-        // What an outpaced node has admitted must not wait for its execution.
-        match ChainTracker::check_pace(self) {
-            Ok(()) => self.read_progress().measure_load(now),
-            Err(_) => self.read_progress().measure_committed_load(now),
-        }
+        self.read_progress().measure_load(now)
     }
 
     fn get_unexecuted_arrival(&self) -> Option<Instant> {

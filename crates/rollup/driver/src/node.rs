@@ -86,7 +86,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
     runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
-    runtime.spawn(crate::pace::monitor_pace(node.clone()));
     runtime.spawn(crate::maintenance::update_gauges(node.clone()));
     runtime.spawn(crate::past_states::remove_expired_states(node.context.clone()));
     runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));

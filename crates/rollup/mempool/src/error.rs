@@ -21,8 +21,6 @@ pub enum NotReady {
     ExecutionBehind { chain: ChainId, expected: u64, actual: u64 },
     #[error("chain {chain} is copying older blocks and outbox entries from its other nodes")]
     CopyingEntries { chain: ChainId },
-    #[error("the node cannot keep pace with its verifiers; send transactions to another node")]
-    Outpaced,
     #[error("chain {chain} is halted: {reason}")]
     Halted { chain: ChainId, reason: String },
 }

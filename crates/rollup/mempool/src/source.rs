@@ -32,11 +32,6 @@ pub trait ChainSource: Send + Sync {
     /// Checks that the chain's states are current.
     fn check_ready(&self) -> Result<(), NotReady>;
 
-    /// Checks that the node takes new transactions, and does not leave them to faster nodes.
-    fn check_pace(&self) -> Result<(), NotReady> {
-        Ok(())
-    }
-
     /// Returns the finalized and the pending state, even if they lag. Otherwise a busy node's clients would move to the
     /// other nodes, and repeat their transactions there.
     fn get_admission_states(&self) -> Result<(ChainState, ChainState), NotReady>;

@@ -18,7 +18,6 @@ use super::MAX_CHAIN_LAG;
 use crate::NotReady;
 use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
-use crate::pace::{MAX_COMMITMENT_DELAY, PaceSample};
 
 /// A node is unready once an ordered input has waited this long, and one block time, for its execution.
 pub(super) const MAX_EXECUTION_LAG: Duration = Duration::from_millis(2500);
@@ -355,29 +354,6 @@ impl Progress {
             work_per_second: self.capacity.get_work_per_second(now),
             pending_work: if is_in_window { self.inputs.sum_work_after(completed_number) } else { u64::MAX },
         }
-    }
-
-    /// Compares execution with the commitments up to the base block at `head_height`.
-    pub fn sample_pace(&self, head_height: Height, now: Instant) -> PaceSample {
-        let (tip_number, committed_number) = (self.get_tip_number(), self.get_committed_number());
-        let block_time = self.parameters.block_time();
-        // Counted in base blocks, so that this node's own delays do not matter.
-        let uncommitted_height = self.inputs.get_input(committed_number + 1).and_then(|input| input.base_height);
-        let block_count = uncommitted_height.map_or(0, |height| head_height.saturating_sub(height));
-        let unfinalized_work = self.inputs.sum_work_after(self.get_finalized_input_number());
-        PaceSample {
-            lag: self.get_arrival_after(tip_number).filter(|_| committed_number > tip_number).map(|time| now - time),
-            is_saturated: block_time.mul_f64(block_count as f64) > MAX_COMMITMENT_DELAY + block_time,
-            work_per_second: unfinalized_work as f64 / self.parameters.finality_wait().as_secs_f64(),
-        }
-    }
-
-    /// Like [`Self::measure_load`], for a node whose own execution says nothing about the chain's.
-    pub fn measure_committed_load(&self, now: Instant) -> ChainLoad {
-        let mut load = self.measure_load(now);
-        load.work_per_second = load.work_per_second.max(CapacityEstimator::default().get_work_per_second(now));
-        load.pending_work = self.inputs.sum_work_after(self.get_committed_number());
-        load
     }
 
     fn push_unchecked(&mut self, unchecked: UncheckedCommitment) {

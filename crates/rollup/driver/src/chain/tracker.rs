@@ -162,16 +162,9 @@ impl ChainTracker {
         self.progress.read().check_ready(self.id, self.node.runtime.now())
     }
 
-    /// Checks that the node takes the chain's transactions, and does not leave them to faster nodes.
-    pub fn check_pace(&self) -> Result<(), NotReady> {
-        let result = self.node.pace.check_pace(self.node.runtime.now());
-        result.or_else(|error| if self.is_operator_only() { Err(error) } else { Ok(()) })
-    }
-
     /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
-        self.check_pace()?;
         let history = self.get_history()?;
         let has_asked_peers = *self.copied_import_count.lock() == Some(history.get_import_count());
         if !has_asked_peers && !self.node.is_replica() && !history.is_complete() {
@@ -230,13 +223,6 @@ impl ChainTracker {
     /// Returns the state after the newest executed block, whether or not the chain is ready.
     pub fn get_tip_state(&self) -> Option<ChainState> {
         self.progress.read().get_tip_state().cloned()
-    }
-
-    /// Returns whether the node operates the chain, and no commitment waits for it.
-    pub fn is_operator_only(&self) -> bool {
-        let (head, id) = (self.node.base.get_head(), self.node.network.node_id());
-        let spec = head.registry.chains.get(usize::from(self.index.0));
-        spec.is_some_and(|spec| spec.operators.contains(&id) && !spec.verifiers.contains(&id))
     }
 
     /// Returns whether the registry at the base head counts this node's attestations.

@@ -2,8 +2,6 @@
 
 use std::time::Duration;
 
-use interlane_rollup::{AdmissionError, NotReady};
-
 use crate::harness::*;
 
 const PAYMENT_COUNT: usize = 1_000;
@@ -56,53 +54,5 @@ fn slow_verifier_attests_once_it_is_needed() {
         cluster.simulation.kill_process(VERIFIERS[2]);
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 300).await;
         cluster.wait_for_balance(&ROLLUP_HOSTS[..3], SOURCE, 400).await;
-    });
-}
-
-/// Sends 1,000 payments a second for `duration_ms` as a client with one endpoint at a time would: to the operator, and
-/// to a verifier if that is not ready. Returns how many the operator admitted, and how many it refused.
-async fn send_with_failover(cluster: &mut Cluster, duration_ms: u64) -> (u128, u128) {
-    let (mut calls, mut counts) = (Vec::new(), (0, 0));
-    for _ in 0..duration_ms / 20 {
-        let transactions = Vec::from_iter((0..20).map(|_| cluster.sign_payment(SOURCE, SOURCE)));
-        let [operator, verifier] = [OPERATOR, VERIFIERS[0]].map(|host| cluster.get_chain(host, SOURCE));
-        calls.push(cluster.simulation.runtime().spawn(async move {
-            let results = operator.submit_transactions(transactions.clone()).await;
-            let is_refused = matches!(results[0], Err(AdmissionError::NotReady(NotReady::Outpaced)));
-            let results = if is_refused { verifier.submit_transactions(transactions).await } else { results };
-            assert!(results.iter().all(Result::is_ok), "{results:?}");
-            is_refused
-        }));
-        cluster.sleep_ms(20).await;
-    }
-    for call in calls {
-        *(if call.await.unwrap() { &mut counts.1 } else { &mut counts.0 }) += 20;
-    }
-    counts
-}
-
-#[test]
-fn outpaced_operator_sends_its_clients_to_a_verifier_until_it_keeps_pace() {
-    run_configured_cluster(extend_input_window, async |mut cluster| {
-        assert_eq!(send_with_failover(&mut cluster, 4_000).await, (4_000, 0));
-        cluster.simulation.set_job_delay(OPERATOR, Duration::from_millis(200));
-        let (admitted_count, _) = send_with_failover(&mut cluster, 3_000).await;
-        assert!(admitted_count <= 300, "the slow operator admitted {admitted_count} payments");
-        assert_eq!(cluster.nodes[OPERATOR].check_ready(), Err(NotReady::Outpaced));
-        cluster.sleep_ms(500).await;
-        assert_eq!(cluster.get_balance(VERIFIERS[1], SOURCE), Some(7_000));
-
-        cluster.simulation.set_job_delay(OPERATOR, Duration::ZERO);
-        cluster.sleep_ms(4_500).await;
-        assert_eq!(send_with_failover(&mut cluster, 200).await, (200, 0));
-    });
-}
-
-#[test]
-fn operator_keeps_its_clients_while_the_verifiers_are_as_slow() {
-    run_configured_cluster(extend_input_window, async |mut cluster| {
-        assert_eq!(send_with_failover(&mut cluster, 4_000).await, (4_000, 0));
-        ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.set_job_delay(host, Duration::from_millis(200)));
-        assert_eq!(send_with_failover(&mut cluster, 3_000).await, (3_000, 0));
     });
 }

@@ -40,15 +40,7 @@ impl<T> Entry<T> {
 }
 
 /// Runs one job. The senders of all its chains are recovered together.
-pub(super) fn admit_requests(mut job: Vec<ChainRequests>) {
-    // Another node admits the queued requests of an outpaced one sooner.
-    job.retain_mut(|ChainRequests { chain, requests }| {
-        let Err(error) = chain.source.check_pace() else { return true };
-        for Request { transactions, reply, .. } in requests.drain(..) {
-            drop(reply.send(vec![Err(error.clone().into()); transactions.len()]));
-        }
-        false
-    });
+pub(super) fn admit_requests(job: Vec<ChainRequests>) {
     let requests = job.iter().flat_map(|part| &part.requests);
     let mut unrecovered = Vec::with_capacity(requests.map(|request| request.transactions.len()).sum());
     let decoded = Vec::from_iter(job.iter().map(|part| part.chain.decode_requests(&part.requests, &mut unrecovered)));

@@ -177,7 +177,7 @@ impl ChainPool {
     }
 
     /// Returns whether a new transaction will wait in the pool for longer than [`Self::wait_for_execution`] would.
-    pub fn has_backlog(&self) -> bool {
+    fn has_backlog(&self) -> bool {
         let oldest = self.lock_pool().get_oldest_outgoing_time();
         oldest.is_some_and(|time| self.context.runtime.now() > time + EXECUTION_TIMEOUT)
     }
@@ -188,7 +188,6 @@ impl ChainPool {
         allows_gaps: bool,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
         let (finalized_state, state) = self.source.get_admission_states()?;
-        self.source.check_pace()?;
         let ((reply, receiver), received_at) = (oneshot::channel(), self.context.runtime.now());
         let readiness = self.source.check_ready();
         let mut queue = self.admission.queue.lock();

@@ -59,8 +59,7 @@ fn add_status(step: &mut StepBuilder, status: &MessageStatus) -> Result<()> {
 impl InterlaneApiServer for Chain {
     async fn get_node_status(&self) -> RpcResult<NodeStatus> {
         let handle = self.get_handle()?;
-        let readiness = handle.check_ready().and_then(|()| handle.check_pace());
-        let finalized_block = *handle.subscribe_finalized().borrow();
+        let (readiness, finalized_block) = (handle.check_ready(), *handle.subscribe_finalized().borrow());
         let pending_blocks = handle.list_pending_blocks();
         Ok(NodeStatus {
             network_id: self.node().rollup.base_client().light_client().network_id(),
