@@ -80,8 +80,8 @@ struct State {
 
 impl State {
     fn insert_index(&mut self, index: u64, key: [u8; 8]) {
-        self.indexes.insert(index);
-        if let Some(keys) = self.keys.as_mut().filter(|_| self.active_sections.contains(&get_section_start(index))) {
+        self.indexes.insert(index..index + 1);
+        if let Some(keys) = &mut self.keys {
             keys.insert((key, index));
         }
     }
@@ -130,16 +130,23 @@ impl<V: ArchivedValue> Archive<V> {
         let archive = Self { directory, codec_config, has_sync_failed: Mutex::default(), state: Mutex::new(state) };
         let mut state = archive.state.lock();
         for &start in &starts {
-            let slots = read_slots(&archive.directory, V::ARCHIVE_NAME, start)?;
+            let mut slots = read_slots(&archive.directory, V::ARCHIVE_NAME, start)?;
             let section = archive.open_section(&mut state, start)?;
-            // Marshal assumes that whatever it finds at its start is durable.
-            section.sync().map_err(io::Error::other)?;
             let file_length = section.values.get_length()?;
-            for (index, slot) in slots {
+            slots.retain(|&(_, slot)| {
                 let is_in_file = slot.offset.saturating_add(slot.length.into()) <= file_length;
-                if is_in_file && (!slot.is_suspect || archive.decode_value(&section, slot).is_ok()) {
-                    state.insert_index(index, slot.key);
-                }
+                is_in_file && (!slot.is_suspect || archive.decode_value(&section, slot).is_ok())
+            });
+            for run in slots.chunk_by(|left, right| left.0 + 1 == right.0) {
+                state.indexes.insert(run[0].0..run[0].0 + run.len() as u64);
+            }
+            if state.active_sections.contains(&start) {
+                // Marshal assumes that whatever it finds at its start is durable.
+                section.sync().map_err(io::Error::other)?;
+                state
+                    .keys
+                    .iter_mut()
+                    .for_each(|keys| keys.extend(slots.iter().map(|&(index, slot)| (slot.key, index))));
             }
         }
         if stored_checkpoint.is_none() && !starts.is_empty() {

@@ -18,8 +18,8 @@ impl IndexSet {
         self.0.contains(&index)
     }
 
-    pub fn insert(&mut self, index: u64) {
-        self.0.insert(index..index + 1);
+    pub fn insert(&mut self, indexes: Range<u64>) {
+        self.0.insert(indexes);
     }
 
     pub fn remove(&mut self, indexes: Range<u64>) {

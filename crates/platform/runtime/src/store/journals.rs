@@ -10,7 +10,7 @@ use fjall::OwnedWriteBatch;
 
 /// The key of that row, which readers do not see. It sorts after every other key.
 pub(super) const MARKER_KEY: &[u8] = &[u8::MAX; 256];
-/// Two sealed journals and the active one. From here on, fjall flushes the keyspaces that hold the oldest one.
+/// Two sealed journals and the active one. Normally the first is deleted long before the second is sealed.
 const MARKED_JOURNAL_COUNT: usize = 3;
 
 #[derive(Default)]
