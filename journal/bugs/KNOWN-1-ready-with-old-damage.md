@@ -20,3 +20,5 @@ and `a_corrupt_snapshot_chunk_is_replaced` asserted that a ready node lacks the 
 **Cost.** A restart is unready for about 6 s for each GB of its largest kind of file. With 2.0 GB of 120 kB transactions, six restarts each took 10.8 to 12.6 s for a validator that stores the batches, and 12.1 to 14.1 s for an operator. The machine was heavily
 loaded, and evicting the files from the page cache made no clear difference. From the pace, and not measured, a validator needs at least 28 s for each day of 50 ms blocks. Without retention that
 time grows without bound, and a load balancer that uses `/ready` has no node meanwhile if all restart together.
+
+**Later.** That cost was too high for an old node. A start now reads only the newest data: see [costs of age](../decisions/costs-of-age.md).

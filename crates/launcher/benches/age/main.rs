@@ -1,7 +1,7 @@
 //! The start time, memory and periodic work of a validator and of a verifier's history at several ages. Linux only.
 //!
 //! `cargo bench -p interlane-launcher --bench age -- DIRECTORY [HOURS...]` keeps the synthetic data in `DIRECTORY`, and
-//! reuses it. Each start is a new process without peers.
+//! reuses it. Each start is a new process without peers, so a validator's start checks, which need the registry, never end.
 
 mod generator;
 

@@ -39,8 +39,8 @@ const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
 /// from 20 tables in level 0.
 const RANDOM_KEY_MEMTABLE_SIZE_BYTES: u64 = 32 << 20;
 const RANDOM_KEY_LEVEL_0_TABLES: u8 = 10;
-/// Bounds the journals that a restart replays, at 1.5 µs for each write. With this minimum, fjall flushes every keyspace of a
-/// journal as soon as it starts the next one.
+/// Bounds the journals that a restart replays. With this minimum, fjall flushes every keyspace of a journal as
+/// soon as it starts the next one.
 const MAX_JOURNAL_SIZE_BYTES: u64 = 64 << 20;
 /// fjall's first worker requeues compactions in a busy loop while all the others are compacting, and a single worker can
 /// block on its own full queue (`journal/decisions/retention.md`).
