@@ -306,8 +306,7 @@ impl<V: ArchivedValue> Archive<V> {
 
     /// Deletes the oldest few of the sections that end below `index`.
     pub fn remove_sections_below(&self, index: u64) -> io::Result<()> {
-        let mut removed_count = 0;
-        while removed_count < MAX_REMOVED_SECTIONS {
+        for _ in 0..MAX_REMOVED_SECTIONS {
             let mut state = self.state.lock();
             let (start, end) = (state.first_section, state.first_section + ENTRIES_PER_SECTION);
             if end > index {
@@ -320,12 +319,15 @@ impl<V: ArchivedValue> Archive<V> {
                 state.set_active_sections(sections);
             }
             drop(state);
-            removed_count += usize::from(contains_section(&self.directory, V::ARCHIVE_NAME, start)?);
+            let is_present = contains_section(&self.directory, V::ARCHIVE_NAME, start)?;
             for kind in ["index", "values"] {
                 self.directory.remove_file(&format_file_name(V::ARCHIVE_NAME, kind, start))?;
             }
             let mut state = self.state.lock();
-            state.first_section = state.active_sections.first().map_or(end, |&first| first.min(end));
+            // A skip leaves any number of absent sections.
+            let next_index = state.indexes.iter_from(0).next().filter(|_| !is_present).map_or(end, |run| run.start);
+            let next_section = get_section_start(next_index.min(index));
+            state.first_section = state.active_sections.first().map_or(next_section, |&first| first.min(next_section));
         }
         Ok(())
     }

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_runtime::Directory;
 
 use super::index_set::IndexSet;
-use super::section::contains_section;
+use super::section::{contains_section, get_section_start};
 use crate::ENTRIES_PER_SECTION;
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -44,7 +44,10 @@ impl Checkpoint {
         while checkpoint.first_section < first_active
             && !contains_section(directory, archive, checkpoint.first_section)?
         {
-            checkpoint.first_section += ENTRIES_PER_SECTION;
+            let end = checkpoint.first_section + ENTRIES_PER_SECTION;
+            let next_run = checkpoint.ranges.iter().find(|run| run.end > end);
+            checkpoint.first_section =
+                next_run.map_or(first_active, |run| get_section_start(run.start).clamp(end, first_active));
         }
         Ok(Some(checkpoint))
     }

@@ -69,6 +69,25 @@ fn a_start_during_a_catch_up_reads_only_the_entries_that_can_be_torn() {
 }
 
 #[test]
+fn pruning_and_opening_cost_the_same_after_a_longer_skip() {
+    let count_operations = |first_index: u64| {
+        Simulation::run(1, async |simulation| {
+            let archive = open_archive(&simulation);
+            insert_entries(&archive, 0..1);
+            insert_entries(&archive, first_index..first_index + 2 * ENTRIES_PER_SECTION);
+            simulation.take_disk_usage("node");
+            archive.remove_sections_below(first_index + ENTRIES_PER_SECTION).unwrap();
+            let runs =
+                Vec::from_iter(open_archive(&simulation).lock_indexes().iter_from(0).map(|run| (run.start, run.end)));
+            assert_eq!(runs, [(first_index + ENTRIES_PER_SECTION, first_index + 2 * ENTRIES_PER_SECTION)]);
+            assert_eq!(simulation.list_files("node").iter().filter(|path| path.contains("blocks-values")).count(), 1);
+            simulation.take_disk_usage("node").operation_count
+        })
+    };
+    assert_eq!(count_operations(100 * ENTRIES_PER_SECTION), count_operations(600_000 * ENTRIES_PER_SECTION));
+}
+
+#[test]
 fn a_lost_damaged_or_old_checkpoint_loses_no_entry_and_hides_no_gap() {
     Simulation::run(1, async |simulation| {
         let archive = open_archive(&simulation);
