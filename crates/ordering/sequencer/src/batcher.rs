@@ -103,19 +103,31 @@ impl Batcher {
         self.transactions.iter_mut().filter(|(chain, _)| has_capacity(**chain)).map(cut_batch).collect()
     }
 
+    /// Drops the deliveries that a reorg or the moving proof window has made useless.
+    pub fn remove_unusable_deliveries(&mut self, view: &BaseView) {
+        let (finalized, parameters) = (&view.finalized().header, &self.parameters);
+        // A range in flight may already be consumed, and forgetting it would leave a gap before the next one.
+        let lowest_height = finalized.height.saturating_sub(parameters.get_effective(finalized).proof_window);
+        self.deliveries
+            .retain_headers(|header| header.height >= lowest_height && view.get_chains_root(header).is_some());
+        self.deliveries.retain_waiting(|header| has_usable_header(view, parameters, header));
+    }
+
     pub fn has_transactions(&self) -> bool {
         self.transactions.values().any(|queue| !queue.is_empty())
     }
 
     /// Cuts, for each chain that has a window, one batch for each header that its deliveries wait for.
+    ///
+    /// `now_ms` is [`crate::order_book::OrderBook::retry_clock_ms`].
     pub fn cut_deliveries(
         &mut self,
         view: &BaseView,
+        now_ms: u64,
         find_window: impl Fn(ChainId) -> Option<GasWindow>,
     ) -> Vec<CutBatch> {
         let usable_height = if self.upload_before_finality { view.head() } else { view.finalized() }.header.height;
         let is_usable = |header: BlockRef| header.height <= usable_height && view.get_chains_root(header).is_some();
-        let now_ms = get_finalized_time_ms(view, &self.parameters);
         let finalized = view.finalized().to_ref();
         self.awaited_headers.retain(|_, header| *header > finalized && view.get_chains_root(*header).is_some());
         let mut batches = BTreeMap::new();
@@ -143,11 +155,6 @@ pub(crate) fn compute_retry_timeout_ms(parameters: &Parameters) -> u64 {
     // The timeout also confirms consumed ranges, which must happen while their headers are usable.
     (3 * parameters.finality_wait().as_millis() as u64 + DELIVERY_RETRY_MARGIN_MS)
         .min(parameters.proof_window.saturating_mul(parameters.block_time_ms) / 3)
-}
-
-/// The clock of the delivery pool. It stops while finality stalls, so that ranges which wait for it do not time out.
-pub(crate) fn get_finalized_time_ms(view: &BaseView, parameters: &Parameters) -> u64 {
-    view.finalized().header.height.saturating_mul(parameters.block_time_ms)
 }
 
 /// Returns whether `header` is canonical, and will still be in the proof window when its batch is ordered.

@@ -10,7 +10,6 @@ use interlane_primitives::{Header, NodeId, Slot, SlotEntry, codec};
 use interlane_wire::base::PostSlots;
 use tracing::info;
 
-use crate::batcher::has_usable_header;
 use crate::order_book::{OrderBook, Selection};
 use crate::watchdog::{HEARTBEAT_INTERVAL, Watchdog, count_silence_blocks};
 use crate::{Sequencer, peers};
@@ -69,7 +68,7 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
 fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     sequencer.schedule.lock().record_block(view.head().header.timestamp_ms, sequencer.runtime().now());
     let (mut order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
-    batcher.deliveries.retain_headers(|header| has_usable_header(&view, sequencer.parameters(), header));
+    batcher.remove_unusable_deliveries(&view);
     let (height, epoch) = (view.head().header.height, view.head().header.epoch);
     if epoch.id != order_book.head().epoch.id {
         info!(epoch = epoch.number, leader = %epoch.leader, height, "new epoch");

@@ -75,7 +75,8 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
 fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
     let (order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
     let view = sequencer.base.get_view();
-    let mut batches = batcher.cut_deliveries(&view, |chain| order_book.find_delivery_window(chain));
+    let mut batches =
+        batcher.cut_deliveries(&view, order_book.retry_clock_ms(), |chain| order_book.find_delivery_window(chain));
     batches.extend(batcher.cut_transactions(|chain| order_book.has_transaction_capacity(chain)));
     if let Some(first_arrival) = batcher.first_arrival.take() {
         sequencer.record_stage("batch", first_arrival);

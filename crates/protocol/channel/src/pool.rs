@@ -184,6 +184,13 @@ impl DeliveryPool {
         }
     }
 
+    /// Drops the waiting deliveries whose header fails `is_valid`. Ranges in flight stay.
+    pub fn retain_waiting(&mut self, mut is_valid: impl FnMut(BlockRef) -> bool) {
+        for active in self.consumers.values_mut().flat_map(|consumer| consumer.queues.values_mut()) {
+            self.waiting_bytes -= active.remove_waiting(|waiting| !is_valid(waiting.header));
+        }
+    }
+
     /// Removes deliveries for `consumer` within `budget` and `window`, round-robin among its queues, trimmed to new entries.
     ///
     /// They must execute in the returned order, and after those of earlier calls. Deliveries whose header fails

@@ -22,10 +22,17 @@ const ARCHIVE_SAMPLE_INTERVALS: (Duration, Duration) = (Duration::from_secs(60),
 
 pub(crate) async fn update_gauges(node: Arc<Node>) {
     let batch_lifetime = Duration::from_secs(5) + 2 * node.context.parameters.finality_wait();
-    let mut reported_ids = BTreeSet::new();
+    let (mut reported_ids, mut stalled_at) = (BTreeSet::new(), None);
     loop {
         node.context.runtime.sleep(GAUGE_INTERVAL).await;
-        node.batches.remove_expired(node.context.runtime.now(), batch_lifetime);
+        // Batches of deliveries wait for finality, however long that takes. One that is missing stops all previews.
+        let (now, head) = (node.context.runtime.now(), node.context.base.get_head());
+        let unfinalized_count = head.header.height - head.header.finalized.height;
+        if unfinalized_count > node.context.parameters.finality_depth {
+            stalled_at = Some(now);
+        } else if stalled_at.is_none_or(|stalled_at| now > stalled_at + batch_lifetime) {
+            node.batches.remove_expired(now, batch_lifetime);
+        }
         let handles = node.list_chains();
         let hosted_ids = BTreeSet::from_iter(handles.iter().map(ChainHandle::id));
         reported_ids.difference(&hosted_ids).copied().for_each(clear_gauges);

@@ -3,10 +3,11 @@
 use std::collections::BTreeMap;
 
 use interlane_channel::GasWindow;
+use interlane_follower::BaseView;
 use interlane_primitives::{BatchInfo, ChainId, Hash, Height, Item, QueueId};
 
 use super::OrderBook;
-use crate::batcher::{compute_retry_timeout_ms, get_finalized_time_ms};
+use crate::batcher::compute_retry_timeout_ms;
 use crate::fair_shares::holds_deliveries;
 
 struct PendingBatch {
@@ -45,7 +46,7 @@ impl OrderBook {
             digest: batch.digest,
             queue_gas: items.iter().filter_map(get_gas).collect(),
             min_anchor: batch.min_anchor,
-            cut_at_ms: get_finalized_time_ms(&self.view, &self.genesis_parameters),
+            cut_at_ms: self.retry_clock_ms,
             slot_number: None,
             block_number: None,
         });
@@ -67,10 +68,24 @@ impl OrderBook {
         })
     }
 
+    /// Returns the clock by which cut deliveries time out.
+    ///
+    /// It stops while finality stalls, and does not jump at the end, because no delivery had any time in those blocks.
+    pub fn retry_clock_ms(&self) -> u64 {
+        self.retry_clock_ms
+    }
+
+    /// Advances that clock from the current view to `view`.
+    pub(super) fn advance_retry_clock(&mut self, view: &BaseView) {
+        let [finalized_count, added_count] = [BaseView::finalized, BaseView::head]
+            .map(|get_block| get_block(view).header.height.saturating_sub(get_block(&self.view).header.height));
+        self.retry_clock_ms += finalized_count.min(added_count) * self.parameters.block_time_ms;
+    }
+
     /// Also removes the batches that were not ordered in time, whose ranges the delivery pool accepts again.
     pub(super) fn remove_committed_deliveries(&mut self) {
         let (view, parameters) = (&self.view, &self.genesis_parameters);
-        let (now_ms, timeout_ms) = (get_finalized_time_ms(view, parameters), compute_retry_timeout_ms(parameters));
+        let (now_ms, timeout_ms) = (self.retry_clock_ms, compute_retry_timeout_ms(parameters));
         self.pending_deliveries.0.retain(|chain, batches| {
             let Some(record) = self.chain_indexes.get(chain).and_then(|&index| view.get_record(index)) else {
                 return false;

@@ -55,6 +55,7 @@ pub(crate) struct OrderBook {
     parameters: Parameters,
     view: Arc<BaseView>,
     view_received_at: Instant,
+    retry_clock_ms: u64,
     chain_indexes: BTreeMap<ChainId, ChainIndex>,
     certificates: CertificatePool,
     /// A certificate that expires earlier predates the sequencer, which cannot tell which of its batches are ordered.
@@ -87,6 +88,7 @@ impl OrderBook {
             parameters,
             view,
             view_received_at: now,
+            retry_clock_ms: 0,
             chain_indexes,
             certificates,
             known_slots,
@@ -243,6 +245,7 @@ impl OrderBook {
             self.chain_indexes = index_rollups(&view);
         }
         self.parameters = self.genesis_parameters.get_effective(&view.head().header);
+        self.advance_retry_clock(&view);
         (self.view, self.view_received_at) = (view, now);
 
         for known in self.chain.split_off(&(common_number + 1)).into_values() {

@@ -5,6 +5,7 @@ mod catching_up;
 mod client_views;
 mod clock_steps;
 mod faulty_peers;
+mod finality_stalls;
 mod harness;
 mod idle_replay;
 mod message_fees;
