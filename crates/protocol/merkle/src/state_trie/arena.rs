@@ -3,14 +3,11 @@
 //! An extent is written only while no version reaches it. Passing a version to another thread, and the lock of the free
 //! lists, order that write with every read. The words are therefore relaxed atomics, which compile to plain moves.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 
-use super::budget::MemoryBudget;
 use super::free_space::FreeSpace;
-use super::page_store::{PageRange, PageStore};
 use super::region::{REGION_LINES, Region};
 
 /// Lines in the largest extent.
@@ -21,13 +18,9 @@ const CHUNK_STRIDE: usize = 2048;
 pub const CHUNK_LINES: usize = CHUNK_STRIDE - 1;
 const CHUNK_BYTES: usize = CHUNK_STRIDE * size_of::<Line>();
 /// The start of an arena has no huge pages, so that a small trie takes little memory.
-const SMALL_PAGE_BYTES: usize = 2 << 20;
-/// An arena that must not grow tries to keep one line in this many free. That covers the updates of the time for which
-/// older versions still hold the evicted nodes.
-const LINES_PER_RESERVE_LINE: usize = 16;
-/// Each chunk that an arena adds beyond the budget shows that its reserve was too small, and raises it by this many
-/// chunks, up to half of the arena.
-const RESERVE_CHUNKS_PER_EXCESS_CHUNK: usize = 4;
+const SMALL_PAGE_LINES: usize = (2 << 20) / size_of::<Line>();
+/// Extents of each size that one update merges at most, which bounds the time for which it holds the lock.
+const MAX_MERGED_EXTENTS: usize = 8192;
 /// A free list has a surplus above one extent for this many lines of the arena.
 const LINES_PER_RETAINED_EXTENT: usize = 1024;
 
@@ -68,7 +61,7 @@ impl StoredLine {
 
 /// Consecutive lines of one chunk: the index of the first in the upper 56 bits, and their count in the lower 8.
 ///
-/// It can also be a page in the scratch file; see [`Self::is_page`].
+/// It can also be [`Self::STUB`], which has no lines.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Extent(pub u64);
 
@@ -86,32 +79,39 @@ impl Extent {
     }
 }
 
-/// The nodes of all related versions. Freed extents are reused, and memory is released when the arena is dropped.
+/// The nodes of several versions. Freed extents are reused.
+///
+/// An allocation never fails. Beyond the capacity it uses overflow chunks, whose memory returns to the operating system
+/// once they are empty. Other memory is released when the arena is dropped.
 pub struct Arena {
     regions: boxcar::Vec<Region>,
-    chunk_count: AtomicUsize,
+    /// The index of the first overflow chunk.
+    capacity_chunks: usize,
     allocator: Mutex<Allocator>,
-    budget: Option<Arc<MemoryBudget>>,
-    excess_chunk_count: AtomicUsize,
-    /// The unused end of the segment that receives new pages. `None` until the first page.
-    open_segment: Mutex<Option<PageRange>>,
+    /// The lines of all extents in use. It changes under the lock of `allocator`.
+    used_line_count: AtomicUsize,
 }
 
 #[derive(Default)]
 struct Allocator {
     free_space: FreeSpace,
+    overflow_space: FreeSpace,
+    chunk_count: usize,
+    /// The first lines of the overflow chunks that have no memory.
+    released_chunks: Vec<usize>,
     allocated_count: usize,
-    /// The lines of all allocations so far, including the freed ones.
-    cumulative_line_count: usize,
+    overflow_line_count: usize,
+    /// Whether an allocation has used `overflow_space` since [`Arena::reclaim_memory`].
+    has_overflowed: bool,
 }
 
 impl Arena {
-    pub fn new(budget: Option<Arc<MemoryBudget>>) -> Self {
-        let (regions, chunk_count, allocator, excess_chunk_count, open_segment) = Default::default();
-        Self { regions, chunk_count, allocator, budget, excess_chunk_count, open_segment }
+    pub fn new(capacity_bytes: usize) -> Self {
+        let (regions, allocator, used_line_count) = Default::default();
+        Self { regions, capacity_chunks: capacity_bytes / CHUNK_BYTES, allocator, used_line_count }
     }
 
-    /// Returns the lines of `extent`, which is not a page.
+    /// Returns the lines of `extent`, which is not a stub.
     #[inline]
     pub fn get_lines(&self, extent: Extent) -> &[StoredLine] {
         if extent.line_count() == 0 {
@@ -121,52 +121,100 @@ impl Arena {
         &lines[extent.first_line() % REGION_LINES..][..extent.line_count()]
     }
 
-    /// Replaces each of `extents` by an unused extent with the same line count.
-    pub fn allocate_extents<'a>(&self, extents: impl Iterator<Item = &'a mut Extent>) {
+    /// Replaces each of `extents` by an unused extent with the same line count, and returns the sum of those counts.
+    pub fn allocate_extents<'a>(&self, extents: impl Iterator<Item = &'a mut Extent>) -> usize {
         let allocator = &mut *self.allocator.lock();
+        let mut total_line_count = 0;
         for extent in extents {
+            let line_count = extent.line_count();
             allocator.allocated_count += 1;
-            allocator.cumulative_line_count += extent.line_count();
-            *extent = allocator.free_space.take_extent(extent.line_count(), || self.add_chunk());
+            total_line_count += line_count;
+            *extent = allocator.free_space.take_extent(line_count).unwrap_or_else(|| self.grow(allocator, line_count));
         }
+        self.used_line_count.fetch_add(total_line_count, Relaxed);
+        total_line_count
     }
 
-    /// Returns a new page with `content`.
-    pub fn allocate_page(&self, content: Vec<u8>) -> Extent {
-        self.allocator.lock().allocated_count += 1;
-        Extent::from_page_range(
-            self.get_page_store().add_page(self.open_segment.lock().get_or_insert_default(), content),
-        )
+    /// Allocates an extent for which `allocator.free_space` has neither a run nor an extent of the same size.
+    #[cold]
+    fn grow(&self, allocator: &mut Allocator, line_count: usize) -> Extent {
+        if allocator.chunk_count < self.capacity_chunks {
+            let chunk = self.add_chunk(allocator);
+            return allocator.free_space.take_from_chunk(chunk, line_count);
+        }
+        if let Some(extent) = allocator.free_space.split_larger_extent(line_count) {
+            return extent;
+        }
+        allocator.has_overflowed = true;
+        allocator.overflow_line_count += line_count;
+        allocator.overflow_space.take_extent(line_count).unwrap_or_else(|| {
+            let chunk = allocator.released_chunks.pop().unwrap_or_else(|| self.add_chunk(allocator));
+            allocator.overflow_space.take_from_chunk(chunk, line_count)
+        })
     }
 
-    /// Makes the allocated `extents`, which may be pages, available for reuse.
+    /// Makes the allocated `extents` available for reuse.
     pub fn free_extents(&self, extents: impl IntoIterator<Item = Extent>) {
-        let mut allocator = self.allocator.lock();
+        let allocator = &mut *self.allocator.lock();
+        let mut total_line_count = 0;
         for extent in extents {
             allocator.allocated_count -= 1;
-            if extent.is_page() {
-                self.get_page_store().free_page(&extent.to_page_range());
+            total_line_count += extent.line_count();
+            if self.is_in_overflow(extent) {
+                allocator.overflow_line_count -= extent.line_count();
+                allocator.overflow_space.insert_extent(extent);
             } else {
                 allocator.free_space.insert_extent(extent);
             }
         }
+        self.used_line_count.fetch_sub(total_line_count, Relaxed);
     }
 
-    /// Makes up to `max_merged_count` surplus extents of each size available to the other sizes.
-    pub fn merge_free_extents(&self, max_merged_count: usize) {
-        let retained_count = self.count_lines() / LINES_PER_RETAINED_EXTENT;
-        self.allocator.lock().free_space.merge_surplus(retained_count, max_merged_count);
+    /// Makes the surplus extents of each size available to the other sizes.
+    pub fn merge_free_extents(&self) {
+        let retained_count = self.count_used_lines() / LINES_PER_RETAINED_EXTENT;
+        self.allocator.lock().free_space.merge_surplus(retained_count, usize::MAX);
     }
 
-    /// Returns the missing fraction of the reserve of free lines. It is zero unless the budget `is_exhausted`.
-    pub fn compute_reserve_deficit(&self, is_exhausted: fn(&MemoryBudget) -> bool) -> f64 {
-        if !self.budget.as_deref().is_some_and(is_exhausted) {
-            return 0.0;
+    /// Defragments an arena that has exceeded its capacity, and releases its empty overflow chunks. Returns whether
+    /// any overflow chunk holds a node.
+    pub fn reclaim_memory(&self) -> bool {
+        let allocator = &mut *self.allocator.lock();
+        if allocator.chunk_count <= self.capacity_chunks {
+            return false;
         }
-        let line_count = self.count_lines();
-        let added_lines = self.excess_chunk_count.load(Relaxed) * RESERVE_CHUNKS_PER_EXCESS_CHUNK * CHUNK_LINES;
-        let target_lines = (line_count / LINES_PER_RESERVE_LINE + added_lines).min(line_count / 2).max(CHUNK_LINES);
-        target_lines.saturating_sub(self.allocator.lock().free_space.count_reserve_lines()) as f64 / target_lines as f64
+        let retained_count = self.count_used_lines() / LINES_PER_RETAINED_EXTENT;
+        if std::mem::take(&mut allocator.has_overflowed) {
+            allocator.free_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
+        }
+        let retained_count = if self.compute_utilization() < 1.0 { 0 } else { 8 * retained_count };
+        allocator.overflow_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
+        while let Some(first_line) = allocator.overflow_space.remove_empty_chunk() {
+            let offset = first_line % REGION_LINES;
+            self.regions[first_line / REGION_LINES].release_lines(offset..offset + CHUNK_STRIDE);
+            allocator.released_chunks.push(first_line);
+        }
+        allocator.overflow_line_count > 0
+    }
+
+    /// Returns whether `extent`, which has lines, is beyond the capacity.
+    pub fn is_in_overflow(&self, extent: Extent) -> bool {
+        extent.first_line() / CHUNK_STRIDE >= self.capacity_chunks
+    }
+
+    /// Returns the lines in use as a fraction of the capacity. It can exceed 1.
+    pub fn compute_utilization(&self) -> f64 {
+        (self.count_used_lines() + 1) as f64 / (self.capacity_chunks * CHUNK_LINES) as f64
+    }
+
+    pub fn count_used_lines(&self) -> usize {
+        self.used_line_count.load(Relaxed)
+    }
+
+    /// Returns the memory of the chunks, including the part that is free for reuse.
+    pub fn count_resident_bytes(&self) -> usize {
+        let allocator = self.allocator.lock();
+        (allocator.chunk_count - allocator.released_chunks.len()) * CHUNK_BYTES
     }
 
     /// Returns the number of extents in use.
@@ -174,43 +222,15 @@ impl Arena {
         self.allocator.lock().allocated_count
     }
 
-    /// Returns the lines of all allocations so far, including the freed ones.
-    pub fn get_cumulative_line_count(&self) -> usize {
-        self.allocator.lock().cumulative_line_count
-    }
-
-    /// Returns whether any page has ever been allocated.
-    pub fn has_allocated_pages(&self) -> bool {
-        self.open_segment.lock().is_some()
-    }
-
-    pub fn get_page_store(&self) -> &PageStore {
-        self.budget.as_ref().expect("only an arena with a budget has pages").pages()
-    }
-
-    fn count_lines(&self) -> usize {
-        self.chunk_count.load(Relaxed) * CHUNK_LINES
-    }
-
-    /// Returns the first line of a new chunk. The caller holds the lock of `allocator`.
-    fn add_chunk(&self) -> usize {
-        if let Some(budget) = &self.budget {
-            self.excess_chunk_count.fetch_add(budget.is_exhausted_for_updates().into(), Relaxed);
-            budget.trie_bytes.fetch_add(CHUNK_BYTES, Relaxed);
-        }
-        let first_line = self.chunk_count.fetch_add(1, Relaxed) * CHUNK_STRIDE;
+    /// Returns the first line of a new chunk.
+    fn add_chunk(&self, allocator: &mut Allocator) -> usize {
+        let first_line = allocator.chunk_count * CHUNK_STRIDE;
+        allocator.chunk_count += 1;
         if first_line.is_multiple_of(REGION_LINES) {
-            self.regions.push(Region::new(if first_line == 0 { SMALL_PAGE_BYTES } else { 0 }));
+            // Overflow chunks are released one at a time, and so have no huge pages either.
+            let to_offset = |line: usize| line.saturating_sub(first_line).min(REGION_LINES);
+            self.regions.push(Region::new(to_offset(SMALL_PAGE_LINES)..to_offset(self.capacity_chunks * CHUNK_STRIDE)));
         }
         first_line
-    }
-}
-
-impl Drop for Arena {
-    fn drop(&mut self) {
-        if let Some(budget) = &self.budget {
-            budget.trie_bytes.fetch_sub(self.chunk_count.load(Relaxed) * CHUNK_BYTES, Relaxed);
-            budget.pages().close_segment(self.open_segment.get_mut().get_or_insert_default());
-        }
     }
 }

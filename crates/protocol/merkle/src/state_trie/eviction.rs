@@ -1,134 +1,166 @@
-//! Replaces small subtrees by pages, as the last step of building a version.
+//! Replaces stored subtrees by stubs, as the last step of building a version.
 //!
 //! It copies the branches above them like any update, so older versions keep their nodes, and no hash changes. Keys are
-//! hashes, so rarely used keys are spread evenly, and a sweep in key order evicts them as well as any other order. A
-//! frequently changed subtree returns to memory with its next update, once per sweep.
+//! hashes, so rarely used keys are spread evenly, and key order evicts them as well as any other order. All tries of a
+//! cache follow one clock hand over the key space, so each gives up memory in proportion to what it holds.
 
-use super::arena::{Arena, Extent};
-use super::node::{BRANCH_WIDTH, Entry, FIRST_HASH_LINE, NodeRef};
-use super::page::MAX_PAGE_ENTRIES;
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use super::arena::Arena;
+use super::lineage::StoredAncestor;
+use super::node::{BRANCH_BITS, BRANCH_WIDTH, FIRST_HASH_LINE, NodeRef};
+use super::prefix::KeyPrefix;
+use super::update::UpdateEffects;
 use super::versions::VersionId;
 
-/// What passing a page costs of a sweep's quota. It bounds the work in a trie that has little left to evict.
-const SKIPPED_PAGE_LINES: usize = 1;
+/// The bits of a key that are its position on the clock.
+const POSITION_BITS: usize = 32;
+const REVOLUTION: u64 = 1 << POSITION_BITS;
+/// The utilization of the arena from which the hand moves.
+const MIN_EVICTION_UTILIZATION: f64 = 0.75;
+/// The utilization below which nodes move out of overflow chunks.
+const MAX_RELOCATION_UTILIZATION: f64 = 0.9;
+/// Lines that the hand passes for each line by which an update grows a full arena.
+const MAX_EVICTION_RATIO: usize = 16;
+/// While nodes are in overflow chunks, a revolution takes at most this many updates, however small they are.
+const UPDATES_PER_OVERFLOW_REVOLUTION: u64 = 256;
+/// Lines that an update may visit beyond its share of [`MAX_EVICTION_RATIO`]. They take about a millisecond.
+const BASE_QUOTA_LINES: usize = 1 << 15;
 
-/// The child indexes from the root to the subtree at which a sweep continues.
-pub type Cursor = Vec<usize>;
+/// A position in the key space that only advances. It counts the revolutions above [`POSITION_BITS`], and wraps.
+#[derive(Default)]
+pub struct Clock {
+    hand: AtomicU64,
+    /// How far the hand may still move. A second revolution finds nothing to evict until another version is stored.
+    allowance: AtomicU64,
+}
+
+impl Clock {
+    pub fn get_hand(&self) -> u64 {
+        self.hand.load(Relaxed)
+    }
+
+    pub fn allow_revolution(&self) {
+        self.allowance.store(REVOLUTION, Relaxed);
+    }
+
+    fn advance_hand(&self, distance: u64) {
+        let subtract = |allowance: u64| (allowance > 0).then(|| allowance.saturating_sub(distance));
+        if let Ok(allowance) = self.allowance.fetch_update(Relaxed, Relaxed, subtract) {
+            self.hand.fetch_add(distance.min(allowance), Relaxed);
+        }
+    }
+}
 
 /// Evicts nodes from `version`, which has no handle yet.
 pub struct Evictor<'a> {
-    arena: &'a Arena,
-    version: VersionId,
-    superseded: &'a mut Vec<NodeRef>,
-    /// Subtrees that have not changed since before this version are skipped.
-    min_version: VersionId,
-    remaining_lines: usize,
-    /// Empty until the quota runs out.
-    next_cursor: Cursor,
-    /// The nodes of the subtree that is being evicted, in key order.
-    nodes: Vec<NodeRef>,
-    entries: Vec<Entry>,
+    pub arena: &'a Arena,
+    pub clock: &'a Clock,
+    pub version: VersionId,
+    pub ancestor: &'a StoredAncestor,
+    pub effects: &'a mut UpdateEffects,
 }
 
-impl<'a> Evictor<'a> {
-    pub fn new(arena: &'a Arena, version: VersionId, superseded: &'a mut Vec<NodeRef>) -> Self {
-        let (next_cursor, nodes, entries) = Default::default();
-        Self { arena, version, superseded, min_version: 0, remaining_lines: usize::MAX, next_cursor, nodes, entries }
+/// The part of the key space that one update sweeps.
+struct Sweep {
+    positions: Range<u64>,
+    remaining_lines: usize,
+    relocates_nodes: bool,
+}
+
+impl Evictor<'_> {
+    /// Advances the clock for the update, and follows it from `hand`. Returns the replacements of `root` and `hand`.
+    pub fn evict_nodes(mut self, root: NodeRef, hand: u64) -> (NodeRef, u64) {
+        let (utilization, has_overflow) = (self.arena.compute_utilization(), self.arena.reclaim_memory());
+        let mut growth = 0;
+        if utilization > MIN_EVICTION_UTILIZATION || has_overflow {
+            let replaced_line_count = self.effects.superseded.iter().map(|node| node.extent.line_count()).sum();
+            growth = self.effects.allocated_line_count.saturating_sub(replaced_line_count);
+            let pressure = ((utilization - MIN_EVICTION_UTILIZATION) / (1.0 - MIN_EVICTION_UTILIZATION)).clamp(0.0, 1.0);
+            let fraction = pressure * (MAX_EVICTION_RATIO * growth) as f64 / self.arena.count_used_lines().max(1) as f64;
+            let min_distance = if has_overflow { REVOLUTION / UPDATES_PER_OVERFLOW_REVOLUTION } else { 0 };
+            self.clock.advance_hand(((fraction * REVOLUTION as f64) as u64).max(min_distance));
+        }
+        let clock_hand = self.clock.get_hand();
+        let mut lag = clock_hand.wrapping_sub(hand).min(REVOLUTION);
+        let mut root = root;
+        let mut sweep = Sweep {
+            positions: 0..0,
+            remaining_lines: BASE_QUOTA_LINES + 2 * MAX_EVICTION_RATIO * growth,
+            relocates_nodes: has_overflow && utilization < MAX_RELOCATION_UTILIZATION,
+        };
+        // A trie that is more than a revolution behind continues where it stopped, so that it skips no part.
+        while lag > 0 && sweep.remaining_lines > 0 {
+            let start = if sweep.positions.is_empty() { hand % REVOLUTION } else { 0 };
+            sweep.positions = start..REVOLUTION.min(start + lag);
+            root = self.evict_subtree(root, KeyPrefix::ROOT, false, &mut sweep);
+            lag -= sweep.positions.end - start;
+        }
+        let position = if sweep.positions.is_empty() { hand } else { sweep.positions.end };
+        let offset = clock_hand.wrapping_sub(position) % REVOLUTION;
+        (root, clock_hand.wrapping_sub(if offset == 0 { lag } else { offset }))
     }
 
-    /// Evicts about `line_count` lines from `cursor` on, advances `cursor`, and returns the replacement of `root`.
-    pub fn sweep_trie(mut self, root: NodeRef, cursor: &mut Cursor, line_count: usize) -> NodeRef {
-        self.remaining_lines = line_count;
-        let root = self.evict_subtree(root, cursor);
-        *cursor = self.next_cursor;
-        root
-    }
-
-    /// Evicts every subtree below `node` that the version has changed, and returns the replacement of `node`.
-    pub fn evict_changed(mut self, node: NodeRef) -> NodeRef {
-        self.min_version = self.version;
-        self.evict_subtree(node, &[])
-    }
-
-    fn evict_subtree(&mut self, node: NodeRef, cursor: &[usize]) -> NodeRef {
-        let arena = self.arena;
-        if node.created_in < self.min_version || node.extent.line_count() < 2 {
+    fn evict_subtree(&mut self, node: NodeRef, prefix: KeyPrefix, is_in_bucket: bool, sweep: &mut Sweep) -> NodeRef {
+        let line_count = node.extent.line_count();
+        if line_count == 0 || node.extent.is_stub() {
             return node;
         }
-        if node.extent.is_page() {
-            return self.compact_page(node);
+        sweep.remaining_lines = sweep.remaining_lines.saturating_sub(line_count);
+        let is_in_bucket = is_in_bucket || self.ancestor.entries.get_bucket_depth(prefix.first_key()) <= prefix.depth();
+        if is_in_bucket && line_count > 1 && node.created_in <= self.ancestor.id {
+            self.supersede_subtree(node, sweep);
+            return NodeRef::STUB;
         }
-        self.nodes.clear();
-        if self.collect_nodes(node, MAX_PAGE_ENTRIES).is_none() {
-            return self.evict_children(node, cursor);
-        }
-        self.entries.clear();
-        for bucket in self.nodes.iter().filter(|node| !node.extent.is_branch()) {
-            self.entries.extend(arena.iter_entries(bucket.extent));
-        }
-        self.consume_quota(self.nodes.iter().map(|node| node.extent.line_count()).sum());
-        self.replace_nodes(arena.write_page(&self.entries))
-    }
-
-    /// Moves `page` out of a sparse segment, which bounds the unused space in the file.
-    fn compact_page(&mut self, page: NodeRef) -> NodeRef {
-        self.consume_quota(SKIPPED_PAGE_LINES);
-        if !self.arena.get_page_store().is_in_sparse_segment(&page.extent.to_page_range()) {
-            return page;
-        }
-        let entries = self.arena.read_entries(page.extent);
-        self.consume_quota(entries.len());
-        self.replace_node(page, self.arena.write_page(&entries))
-    }
-
-    fn evict_children(&mut self, branch: NodeRef, cursor: &[usize]) -> NodeRef {
-        let (&first_index, mut child_cursor) = cursor.split_first().unwrap_or((&0, &[]));
-        let (mut children, mut has_changed) = (self.arena.read_children(branch.extent), false);
-        for index in first_index..BRANCH_WIDTH {
-            if self.remaining_lines > 0 {
-                let child = self.evict_subtree(children.0[index], std::mem::take(&mut child_cursor));
-                has_changed |= std::mem::replace(&mut children.0[index], child).extent != child.extent;
-                if self.next_cursor.is_empty() {
+        let mut must_copy = sweep.relocates_nodes && self.arena.is_in_overflow(node.extent);
+        let mut children = node.extent.is_branch().then(|| self.arena.read_children(node.extent));
+        if let Some(children) = &mut children {
+            children.0.iter().for_each(|child| self.arena.prefetch_node(child.extent, FIRST_HASH_LINE));
+            for index in 0..BRANCH_WIDTH {
+                let child = children.0[index];
+                if child.extent.line_count() == 0 || child.extent.is_stub() {
                     continue;
                 }
+                let child_prefix = prefix.to_child(index);
+                let positions = get_positions(&child_prefix);
+                if positions.end <= sweep.positions.start || positions.start >= sweep.positions.end {
+                    continue;
+                }
+                children.0[index] = self.evict_subtree(child, child_prefix, is_in_bucket, sweep);
+                must_copy |= children.0[index].extent != child.extent;
+                if sweep.remaining_lines == 0 && prefix.depth() + BRANCH_BITS <= POSITION_BITS {
+                    sweep.positions.end = sweep.positions.end.min(positions.end);
+                }
             }
-            self.next_cursor.insert(0, index);
-            break;
         }
-        if has_changed { self.replace_node(branch, self.arena.copy_branch(branch.extent, children)) } else { branch }
+        if !must_copy {
+            return node;
+        }
+        let copy = NodeRef { extent: self.arena.copy_node(node.extent, children), created_in: self.version };
+        if node.created_in == self.version {
+            self.arena.free_extents([node.extent]);
+        } else {
+            self.effects.superseded.push(node);
+        }
+        copy
     }
 
-    /// Appends the subtree at `node` to `nodes`, and returns what its entries leave of `capacity`. Returns `None` if it
-    /// has more entries, or a page.
-    fn collect_nodes(&mut self, node: NodeRef, capacity: usize) -> Option<usize> {
-        if node.extent.is_page() {
-            return None;
+    /// Supersedes `node` and all nodes below it, which the stored ancestor has too.
+    fn supersede_subtree(&mut self, node: NodeRef, sweep: &mut Sweep) {
+        self.effects.superseded.push(node);
+        if node.extent.is_branch() {
+            for child in self.arena.read_children(node.extent).0 {
+                if child.extent.line_count() > 0 && !child.extent.is_stub() {
+                    sweep.remaining_lines = sweep.remaining_lines.saturating_sub(child.extent.line_count());
+                    self.supersede_subtree(child, sweep);
+                }
+            }
         }
-        if node.extent.line_count() > 0 {
-            self.nodes.push(node);
-        }
-        if !node.extent.is_branch() {
-            return capacity.checked_sub(node.extent.line_count());
-        }
-        let children = self.arena.read_children(node.extent).0;
-        children.iter().for_each(|child| self.arena.prefetch_node(child.extent, FIRST_HASH_LINE));
-        children.into_iter().try_fold(capacity, |capacity, child| self.collect_nodes(child, capacity))
     }
+}
 
-    fn consume_quota(&mut self, line_count: usize) {
-        self.remaining_lines = self.remaining_lines.saturating_sub(line_count);
-    }
-
-    fn replace_node(&mut self, node: NodeRef, replacement: Extent) -> NodeRef {
-        self.nodes.clear();
-        self.nodes.push(node);
-        self.replace_nodes(replacement)
-    }
-
-    /// Supersedes `nodes`. Those that this version created are freed at once, because no other version reaches them.
-    fn replace_nodes(&mut self, replacement: Extent) -> NodeRef {
-        self.superseded.extend(self.nodes.extract_if(.., |node| node.created_in != self.version));
-        self.arena.free_extents(self.nodes.drain(..).map(|node| node.extent));
-        NodeRef { extent: replacement, created_in: self.version }
-    }
+fn get_positions(prefix: &KeyPrefix) -> Range<u64> {
+    let start = u64::from(u32::from_be_bytes(*prefix.first_key().first_chunk().expect("a key has 32 bytes")));
+    start..start + (1 << POSITION_BITS.saturating_sub(prefix.depth()))
 }

@@ -18,41 +18,53 @@ pub struct FreeSpace {
     runs: BTreeMap<usize, usize>,
     /// The length and the first line of each of `runs`.
     runs_by_length: BTreeSet<(usize, usize)>,
-    /// How many extents of the largest size fit `runs`.
-    largest_extent_count: usize,
 }
 
 impl FreeSpace {
-    /// Removes an extent of `line_count` lines. If there is none, `add_chunk` returns the first line of a new chunk.
+    /// Removes an extent of `line_count` lines from the free list of that size, or else from a run.
     #[inline]
-    pub fn take_extent(&mut self, line_count: usize, add_chunk: impl FnOnce() -> usize) -> Extent {
+    pub fn take_extent(&mut self, line_count: usize) -> Option<Extent> {
         if let Some(extent) = self.free_lists[line_count].pop() {
-            return extent;
+            return Some(extent);
         }
         if self.current_run.len() < line_count {
-            if !self.current_run.is_empty() {
-                self.insert_extent(Extent::new(self.current_run.start, self.current_run.len()));
-            }
-            self.current_run = match self.runs_by_length.range((line_count, 0)..).next() {
-                Some(&(_, first_line)) => self.remove_run(first_line),
-                None => {
-                    let first_line = add_chunk();
-                    first_line..first_line + CHUNK_LINES
-                }
-            };
+            let &(_, first_line) = self.runs_by_length.range((line_count, 0)..).next()?;
+            let run = self.remove_run(first_line);
+            self.replace_current_run(run);
         }
         self.current_run.start += line_count;
-        Extent::new(self.current_run.start - line_count, line_count)
+        Some(Extent::new(self.current_run.start - line_count, line_count))
+    }
+
+    /// Adds the unused chunk at `first_line`, without its first `line_count` lines, and returns those.
+    pub fn take_from_chunk(&mut self, first_line: usize, line_count: usize) -> Extent {
+        self.replace_current_run(first_line + line_count..first_line + CHUNK_LINES);
+        Extent::new(first_line, line_count)
+    }
+
+    /// Removes the first `line_count` lines of the smallest extent that has more.
+    pub fn split_larger_extent(&mut self, line_count: usize) -> Option<Extent> {
+        let extent = self.free_lists[line_count + 1..].iter_mut().find_map(Vec::pop)?;
+        self.insert_extent(Extent::new(extent.first_line() + line_count, extent.line_count() - line_count));
+        Some(Extent::new(extent.first_line(), line_count))
+    }
+
+    /// Removes a run that is a whole chunk, and returns its first line.
+    pub fn remove_empty_chunk(&mut self) -> Option<usize> {
+        let &(_, first_line) = self.runs_by_length.range((CHUNK_LINES, 0)..).next()?;
+        Some(self.remove_run(first_line).start)
+    }
+
+    fn replace_current_run(&mut self, run: Range<usize>) {
+        let remainder = std::mem::replace(&mut self.current_run, run);
+        if !remainder.is_empty() {
+            self.insert_extent(Extent::new(remainder.start, remainder.len()));
+        }
     }
 
     #[inline]
     pub fn insert_extent(&mut self, extent: Extent) {
         self.free_lists[extent.line_count()].push(extent);
-    }
-
-    /// Returns the number of lines from which an extent of any size can be allocated.
-    pub fn count_reserve_lines(&self) -> usize {
-        self.current_run.len() + self.largest_extent_count * MAX_EXTENT_LINES
     }
 
     /// Merges up to `max_merged_count` extents of each size into runs, but leaves `retained_count` in each free list.
@@ -61,6 +73,7 @@ impl FreeSpace {
         for list in &mut self.free_lists {
             let merged_count = list.len().saturating_sub(retained_count).min(max_merged_count);
             surplus.extend(list.drain(list.len() - merged_count..));
+            list.shrink_to(4 * list.len().max(retained_count).max(CHUNK_LINES));
         }
         surplus.sort_unstable_by_key(|extent| extent.0);
         let get_end = |extent: &Extent| extent.first_line() + extent.line_count();
@@ -80,13 +93,11 @@ impl FreeSpace {
         }
         self.runs.insert(run.start, run.len());
         self.runs_by_length.insert((run.len(), run.start));
-        self.largest_extent_count += run.len() / MAX_EXTENT_LINES;
     }
 
     fn remove_run(&mut self, first_line: usize) -> Range<usize> {
         let length = self.runs.remove(&first_line).expect("the caller found the run");
         self.runs_by_length.remove(&(length, first_line));
-        self.largest_extent_count -= length / MAX_EXTENT_LINES;
         first_line..first_line + length
     }
 }

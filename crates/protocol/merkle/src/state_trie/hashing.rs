@@ -7,12 +7,15 @@ use blake3::platform::Platform;
 use interlane_primitives::Hash;
 
 use super::arena::Line;
+use super::node::{Entry, split_entries};
 
 const LEAF_KEY: [u8; 32] = [0x83; 32];
 const BRANCH_KEY: [u8; 32] = [0x84; 32];
 
 /// Hashes in one pass of the widest instruction set.
 const MAX_LANES: usize = 16;
+/// Lines from which [`hash_subtrees`] evaluates its graph. They fill the lanes, and fit the second-level cache.
+const MIN_EVALUATED_LINES: usize = 2048;
 
 // Flags of the BLAKE3 specification.
 const CHUNK_START: u8 = 1;
@@ -40,13 +43,6 @@ const LEAF_LEVEL: u32 = 1;
 pub struct HashId {
     level: u32,
     line: u32,
-}
-
-impl HashId {
-    /// Names [`hash_leaf`] of the entry in `line`.
-    pub fn for_leaf(line: usize) -> Self {
-        Self { level: LEAF_LEVEL, line: line as u32 }
-    }
 }
 
 /// Lines with deferred hashes, each of which reads one line and fills half of another.
@@ -87,19 +83,63 @@ impl HashGraph {
         HashId { level: input_level + 1, line: line as u32 }
     }
 
+    /// Appends a line for each of the sorted `entries`, which are at least one and share their first `depth` bits, and
+    /// names the hash of their subtree.
+    pub fn add_entries(&mut self, entries: &[Entry], depth: usize) -> HashId {
+        let first_line = self.lines.len();
+        self.lines.extend(entries.iter().map(|(key, value)| [key.0, value.0]));
+        self.add_subtree(entries, first_line, depth)
+    }
+
+    fn add_subtree(&mut self, entries: &[Entry], first_line: usize, depth: usize) -> HashId {
+        if entries.len() == 1 {
+            return HashId { level: LEAF_LEVEL, line: first_line as u32 };
+        }
+        let (left, right) = split_entries(entries, depth);
+        let inputs = [(left, first_line), (right, first_line + left.len())]
+            .map(|(half, first_line)| (!half.is_empty()).then(|| self.add_subtree(half, first_line, depth + 1)));
+        self.lines.push(Line::default());
+        self.add_branch(self.lines.len() - 1, inputs)
+    }
+
     /// Computes every deferred hash, and returns the value of `root`.
     pub fn evaluate(&mut self, root: HashId) -> Hash {
-        let root_line = self.lines.len();
+        let root_line = self.add_output(Some(root));
+        self.run_all_tasks();
+        Hash::new(self.lines[root_line][0])
+    }
+
+    /// Returns a line whose first half becomes `hash`, or stays zero.
+    fn add_output(&mut self, hash: Option<HashId>) -> usize {
         self.lines.push(Line::default());
-        let end_level = self.add_branch(root_line, [Some(root), None]).level;
+        self.add_branch(self.lines.len() - 1, [hash, None]);
+        self.lines.len() - 1
+    }
+
+    fn run_all_tasks(&mut self) {
         let platform = Platform::detect();
-        for (level, tasks) in (0..end_level).zip(&mut self.tasks) {
+        for (level, tasks) in (0..).zip(&mut self.tasks) {
             let key = if level == LEAF_LEVEL { &LEAF_KEY } else { &BRANCH_KEY };
             tasks.chunks(MAX_LANES).for_each(|tasks| run_tasks(platform, key, tasks, &mut self.lines));
             tasks.clear();
         }
-        Hash::new(self.lines[root_line][0])
     }
+}
+
+/// Returns the hash of each of `subtrees`, which are given by their sorted entries and their depth.
+pub fn hash_subtrees<'a>(subtrees: impl IntoIterator<Item = (&'a [Entry], usize)>) -> Vec<Hash> {
+    let (mut graph, mut output_lines, mut hashes) = (HashGraph::default(), Vec::new(), Vec::new());
+    let mut subtrees = subtrees.into_iter().peekable();
+    while let Some((entries, depth)) = subtrees.next() {
+        let hash = (!entries.is_empty()).then(|| graph.add_entries(entries, depth));
+        output_lines.push(graph.add_output(hash));
+        if graph.lines.len() >= MIN_EVALUATED_LINES || subtrees.peek().is_none() {
+            graph.run_all_tasks();
+            hashes.extend(output_lines.drain(..).map(|line| Hash::new(graph.lines[line][0])));
+            graph.lines.clear();
+        }
+    }
+    hashes
 }
 
 /// Computes `blake3::keyed_hash(key, input)` for each of `tasks`, which are at most [`MAX_LANES`].

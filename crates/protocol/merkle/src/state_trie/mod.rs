@@ -5,47 +5,51 @@
 //!
 //! The memory layout does not affect the root. `node` packs three levels into a branch and small subtrees into sorted
 //! buckets, `arena` holds them, `update` copies the changed paths, and `versions` frees the nodes that no handle reaches.
-//! Above a [`MemoryBudget`], `eviction` replaces subtrees by pages in a scratch file. `journal/decisions/state-trie.md` and
-//! `journal/decisions/state-on-disk.md` have the alternatives and measurements.
+//!
+//! A trie is either only in memory, or a cache of a store on disk, whose interface is in `stored`. Then `builder` makes
+//! its first version, `lineage` tracks what the store lacks, and `eviction` replaces stored subtrees by stubs.
+//! `journal/decisions/state-trie.md` and `journal/decisions/state-shards.md` have the alternatives and measurements.
 
 mod arena;
-mod blob_cache;
-mod blob_store;
-mod budget;
+mod builder;
+mod entries;
 mod eviction;
 mod free_space;
 mod hashing;
+mod lineage;
 mod node;
-mod page;
-mod page_store;
+mod node_cache;
+mod prefix;
 mod proof;
 mod region;
+mod stored;
 mod update;
 mod versions;
 
+use std::io;
 use std::sync::Arc;
 
 use interlane_primitives::Hash;
 use parking_lot::Mutex;
 
 use self::arena::{Arena, Extent};
-pub use self::blob_store::{Blob, BlobStore, MAX_BLOB_BYTES};
-pub use self::budget::MemoryBudget;
-use self::eviction::{Cursor, Evictor};
-use self::node::{BRANCH_BITS, NodeRef, Subtree};
-pub use self::page_store::{PageStatistics, PageStore, ScratchFile};
+pub use self::builder::TrieBuilder;
+pub use self::entries::StateEntries;
+use self::eviction::Evictor;
+pub use self::hashing::hash_subtrees;
+use self::lineage::Lineage;
+pub use self::node::{BRANCH_BITS, BRANCH_WIDTH, get_child_index};
+use self::node::{Entry, Subtree};
+pub use self::node_cache::NodeCache;
+pub use self::prefix::KeyPrefix;
 pub use self::proof::{StateProof, verify_state_proof};
-use self::update::UpdateKind;
+pub use self::stored::{StoredEntries, SubtreeRoot};
+use self::update::UpdateContext;
 pub use self::update::compare_state_keys;
-use self::versions::{VersionId, VersionTree};
+use self::versions::{FIRST_VERSION_ID, VersionId, VersionTree};
 
 /// Entries that a load sorts and applies at a time.
 const LOAD_BATCH_ENTRIES: usize = 1 << 18;
-/// Lines that an update evicts for each line by which it grows the trie, when the arena has no reserve. The rate falls to
-/// zero as the reserve fills. Replaced lines do not count: they are freed with the old versions, as evicted ones are.
-const MAX_EVICTION_RATIO: f64 = 4.0;
-/// The growth counts as at least one in this many allocated lines, because fragmentation uses up the reserve too.
-const ALLOCATED_LINES_PER_MIN_GROWTH: usize = 16;
 
 /// One immutable version of a key-value map. A zero value means that the key is absent.
 ///
@@ -56,36 +60,29 @@ const ALLOCATED_LINES_PER_MIN_GROWTH: usize = 16;
 ///
 /// # Panics
 ///
-/// Above its [`MemoryBudget`], every method that reads entries can block on the scratch file. It panics if the file is
-/// unreadable or corrupt.
+/// In a trie from a [`TrieBuilder`], every method that reads entries can block on the disk. One that returns no error
+/// panics if the read fails, after [`StoredEntries::report_read_failure`].
 #[derive(Clone)]
 pub struct StateTrie(Arc<Version>);
 
 struct Version {
-    storage: Arc<Storage>,
+    family: Arc<Family>,
     id: VersionId,
     root: Subtree,
+    /// `None` if the trie is only in memory.
+    lineage: Option<Lineage>,
+    /// The position of the cache's clock up to which this version and its ancestors have evicted.
+    eviction_hand: u64,
 }
 
-/// What all versions derived from one empty trie share.
-struct Storage {
-    arena: Arena,
+/// What all versions derived from one first version share.
+struct Family {
+    cache: Arc<NodeCache>,
     versions: Mutex<VersionTree>,
-    sweep_cursor: Mutex<Cursor>,
 }
 
 impl StateTrie {
-    /// Returns an empty trie. Without a `budget`, all its versions stay in memory.
-    pub fn new(budget: Option<Arc<MemoryBudget>>) -> Self {
-        let mut versions = VersionTree::default();
-        let id = versions.reserve_id();
-        versions.insert(id, None, NodeRef::default(), Vec::new());
-        let storage =
-            Storage { arena: Arena::new(budget), versions: Mutex::new(versions), sweep_cursor: Mutex::default() };
-        Self(Arc::new(Version { storage: Arc::new(storage), id, root: Subtree::default() }))
-    }
-
-    /// Builds a trie from `entries` in any order. The last entry of a key wins.
+    /// Builds a trie in memory from `entries` in any order. The last entry of a key wins.
     pub fn from_entries(entries: Vec<(Hash, Hash)>) -> Self {
         Self::default().update(entries)
     }
@@ -97,21 +94,30 @@ impl StateTrie {
 
     /// Returns the value of `key`, or zero.
     pub fn get(&self, key: &Hash) -> Hash {
-        let arena = &self.0.storage.arena;
-        let (mut node, mut depth) = (self.0.root.node.extent, 0);
-        while node.is_branch() {
-            node = arena.find_child(node, key, depth);
-            depth += BRANCH_BITS;
-        }
-        if node.is_page() {
-            return arena.read_page(node).get_value(key);
-        }
-        arena.iter_entries(node).find(|entry| entry.0 == *key).map_or(Hash::ZERO, |entry| entry.1)
+        self.get_in_arena(key).unwrap_or_else(|| self.expect_read(self.0.get_stored().read_value(key)))
     }
 
-    /// Loads the paths of `keys` into the CPU's cache together, which is faster than a miss in each later read.
+    /// Like [`Self::get`], with an error instead of a panic.
+    pub fn try_get(&self, key: &Hash) -> io::Result<Hash> {
+        self.get_in_arena(key).map_or_else(|| self.0.get_stored().read_value(key), Ok)
+    }
+
+    /// Like [`Self::get`], or `None` if that would read the disk.
+    pub fn get_cached(&self, key: &Hash) -> Option<Hash> {
+        self.get_in_arena(key).or_else(|| self.0.get_stored().get_cached_value(key))
+    }
+
+    #[inline]
+    fn get_in_arena(&self, key: &Hash) -> Option<Hash> {
+        let arena = self.0.get_arena();
+        let node = arena.find_leaf_node(self.0.root.node.extent, 0, key);
+        (!node.is_stub()).then(|| arena.iter_entries(node).find(|entry| entry.0 == *key).unwrap_or_default().1)
+    }
+
+    /// Loads the paths of `keys` into the CPU's cache, and their buckets from the disk into memory, all together. That
+    /// is faster than a miss in each later read or update. A read that fails is left to those.
     pub fn prefetch(&self, keys: &[Hash]) {
-        self.0.storage.arena.prefetch_paths(self.0.root.node.extent, 0, keys.iter(), 1);
+        self.0.prefetch_stubs(&self.0.get_arena().prefetch_paths(self.0.root.node.extent, 0, keys.iter(), 1));
     }
 
     /// Returns the version after `changes`, which may be in any order. The last change of a key wins.
@@ -119,71 +125,84 @@ impl StateTrie {
     /// A large update is hashed in parallel on the current rayon pool.
     #[must_use]
     pub fn update(&self, changes: Vec<(Hash, Hash)>) -> Self {
-        if changes.is_empty() { self.clone() } else { self.create_version(changes, UpdateKind::Block) }
+        self.expect_read(self.try_update(changes))
     }
 
-    /// Like [`Self::update`], for a whole state. It is fastest if `entries` are sorted.
+    /// Like [`Self::update`], with an error instead of a panic.
+    pub fn try_update(&self, mut changes: Vec<(Hash, Hash)>) -> io::Result<Self> {
+        if changes.is_empty() {
+            return Ok(self.clone());
+        }
+        update::normalize_changes(&mut changes);
+        let (parent, family) = (&*self.0, self.0.family.clone());
+        let NodeCache { arena, clock } = &*family.cache;
+        let id = family.versions.lock().reserve_id();
+        let ancestor = parent.lineage.as_ref().map(Lineage::find_stored_ancestor);
+        let stored = ancestor.as_ref().map(|ancestor| &*ancestor.entries);
+        let context = UpdateContext { arena, version: id, stored };
+        let (mut root, mut effects) = update::apply_changes(context, parent.root.node, 0, &changes);
+        let mut eviction_hand = parent.eviction_hand;
+        if let Some(ancestor) = &ancestor {
+            let evictor = Evictor { arena, clock, version: id, ancestor, effects: &mut effects };
+            (root.node, eviction_hand) = evictor.evict_nodes(root.node, eviction_hand);
+        }
+        family.versions.lock().insert(id, Some(parent.id), root.node, effects.superseded);
+        let lineage = parent.lineage.as_ref().map(|lineage| lineage.create_child(id, changes));
+        // After an error, dropping the version frees its nodes.
+        let trie = Self(Arc::new(Version { family, id, root, lineage, eviction_hand }));
+        effects.error.map_or(Ok(trie), Err)
+    }
+
+    /// Like [`Self::update`], for a whole state in memory. It is fastest if `entries` are sorted.
     ///
     /// It buffers a bounded number of entries and, unless `self` has a clone, reuses the memory of the replaced nodes.
     #[must_use]
     pub fn load_entries(mut self, entries: impl IntoIterator<Item = (Hash, Hash)>) -> Self {
         let mut entries = entries.into_iter().fuse().peekable();
         while entries.peek().is_some() {
-            self = self.create_version(entries.by_ref().take(LOAD_BATCH_ENTRIES).collect(), UpdateKind::Load);
-            self.0.storage.arena.merge_free_extents(usize::MAX);
+            self = self.update(entries.by_ref().take(LOAD_BATCH_ENTRIES).collect());
+            self.0.get_arena().merge_free_extents();
         }
         self
     }
 
-    fn create_version(&self, mut changes: Vec<(Hash, Hash)>, kind: UpdateKind) -> Self {
-        update::normalize_changes(&mut changes);
-        let storage = self.0.storage.clone();
-        let Storage { arena, versions, sweep_cursor } = &*storage;
-        let id = versions.lock().reserve_id();
-        let initial_line_count = arena.get_cumulative_line_count();
-        let (mut root, mut superseded) = update::apply_changes(arena, id, kind, self.0.root.node, 0, &changes);
-        let deficit = arena.compute_reserve_deficit(MemoryBudget::is_exhausted_for_updates);
-        if kind == UpdateKind::Block && deficit > 0.0 {
-            let allocated_line_count = arena.get_cumulative_line_count() - initial_line_count;
-            let replaced = superseded.iter().map(|node| node.extent).filter(|extent| !extent.is_page());
-            let growth = allocated_line_count.saturating_sub(replaced.map(Extent::line_count).sum());
-            let growth = growth.max(allocated_line_count.div_ceil(ALLOCATED_LINES_PER_MIN_GROWTH));
-            let line_count = (MAX_EVICTION_RATIO * deficit * growth as f64).ceil() as usize;
-            arena.merge_free_extents(line_count);
-            root.node =
-                Evictor::new(arena, id, &mut superseded).sweep_trie(root.node, &mut sweep_cursor.lock(), line_count);
-        }
-        versions.lock().insert(id, Some(self.0.id), root.node, superseded);
-        Self(Arc::new(Version { storage, id, root }))
-    }
-
     /// Proves the value or the absence of `key`.
     pub fn prove(&self, key: &Hash) -> StateProof {
-        proof::build_proof(&self.0.storage.arena, self.0.root.node.extent, key)
+        self.expect_read(self.try_prove(key))
+    }
+
+    /// Like [`Self::prove`], with an error instead of a panic.
+    pub fn try_prove(&self, key: &Hash) -> io::Result<StateProof> {
+        proof::build_proof(&self.0, key)
+    }
+
+    /// Iterates over the keys from `start` and their values, in key order. The iterator holds this version.
+    pub fn iter_from(&self, start: Hash) -> StateEntries {
+        StateEntries::new(self.clone(), start)
     }
 
     /// Calls `visit` with every key and value, in key order.
     pub fn for_each(&self, mut visit: impl FnMut(&Hash, &Hash)) {
-        let arena = &self.0.storage.arena;
-        let mut stack = vec![self.0.root.node];
-        while let Some(NodeRef { extent, .. }) = stack.pop() {
-            if extent.is_branch() {
-                stack.extend(arena.read_children(extent).0.iter().rev());
-            } else {
-                arena.read_entries(extent).iter().for_each(|(key, value)| visit(key, value));
-            }
-        }
+        self.iter_from(Hash::ZERO).map(|entry| self.expect_read(entry)).for_each(|(key, value)| visit(&key, &value));
     }
 
-    /// Returns the number of nodes held by this version and all related versions together.
+    /// Returns the number of nodes held by this version and all others in the same memory.
     pub fn count_allocated_nodes(&self) -> usize {
-        self.0.storage.arena.count_allocated()
+        self.0.get_arena().count_allocated()
+    }
+
+    fn expect_read<T>(&self, result: io::Result<T>) -> T {
+        result.unwrap_or_else(|error| {
+            self.0.get_stored().report_read_failure(&error);
+            panic!("cannot read the stored state: {error}")
+        })
     }
 }
 
+/// An empty trie whose versions all stay in memory.
 impl Default for StateTrie {
     fn default() -> Self {
-        Self::new(None)
+        Self(Arc::new(Version::new_first(NodeCache::new(usize::MAX), Subtree::default(), None)))
     }
 }
 
@@ -193,8 +212,43 @@ impl std::fmt::Debug for StateTrie {
     }
 }
 
+impl Version {
+    fn new_first(cache: Arc<NodeCache>, root: Subtree, stored: Option<Arc<dyn StoredEntries>>) -> Self {
+        let (versions, eviction_hand) = (Mutex::new(VersionTree::new(root.node, stored.is_some())), cache.clock.get_hand());
+        cache.clock.allow_revolution();
+        let lineage = stored.map(|stored| Lineage::new(FIRST_VERSION_ID, stored));
+        Self { family: Arc::new(Family { cache, versions }), id: FIRST_VERSION_ID, root, lineage, eviction_hand }
+    }
+
+    #[inline]
+    fn get_arena(&self) -> &Arena {
+        &self.family.cache.arena
+    }
+
+    #[cold]
+    fn get_stored(&self) -> Arc<dyn StoredEntries> {
+        self.lineage.as_ref().expect("only a stored trie has stubs").find_stored_ancestor().entries
+    }
+
+    fn prefetch_stubs(&self, keys: &[Hash]) {
+        if !keys.is_empty() {
+            self.get_stored().prefetch_keys(keys);
+        }
+    }
+
+    /// Returns the sorted entries of `node`, which is not a branch. Of a stub it returns only those with `prefix`.
+    fn read_entries(&self, node: Extent, prefix: KeyPrefix) -> io::Result<Vec<Entry>> {
+        if !node.is_stub() {
+            return Ok(self.get_arena().iter_entries(node).collect());
+        }
+        let mut entries = Vec::new();
+        self.get_stored().read_entries(prefix, &mut entries)?;
+        Ok(entries)
+    }
+}
+
 impl Drop for Version {
     fn drop(&mut self) {
-        self.storage.versions.lock().release(self.id, &self.storage.arena);
+        self.family.versions.lock().release(self.id, self.get_arena());
     }
 }

@@ -1,8 +1,8 @@
 //! The layout of trie nodes in the arena.
 //!
 //! The line count tells the kind of a node. An empty subtree has no line. A bucket has one line for each of its sorted
-//! entries, and its inner hashes are recomputed when needed. A page is an evicted subtree (`page`). A branch holds
-//! [`BRANCH_BITS`] levels of the trie:
+//! entries, and its inner hashes are recomputed when needed. A stub stands for a subtree on disk, and has no line
+//! either. A branch holds [`BRANCH_BITS`] levels of the trie:
 //!
 //! | Line | Content |
 //! |---|---|
@@ -36,6 +36,11 @@ pub struct NodeRef {
     pub created_in: VersionId,
 }
 
+impl NodeRef {
+    /// Like the empty subtree it is older than every version, and so is never freed.
+    pub const STUB: Self = Self { extent: Extent::STUB, created_in: 0 };
+}
+
 /// A node with its hash.
 #[derive(Clone, Copy, Default)]
 pub struct Subtree {
@@ -44,6 +49,14 @@ pub struct Subtree {
 }
 
 impl Extent {
+    /// A subtree of at least two entries that are the same as in the stored ancestor of the version.
+    pub const STUB: Self = Self(u8::MAX as u64);
+
+    #[inline]
+    pub fn is_stub(self) -> bool {
+        self == Self::STUB
+    }
+
     /// Returns whether the node is a branch, which has at least two entries below it.
     pub fn is_branch(self) -> bool {
         self.line_count() == BRANCH_LINES
@@ -86,6 +99,16 @@ impl Arena {
         Extent(self.get_lines(branch)[0].load_word(get_child_index(key, depth)))
     }
 
+    /// Returns the first node that is not a branch on the path of `key` from `node`, which is at `depth`.
+    #[inline]
+    pub fn find_leaf_node(&self, mut node: Extent, mut depth: usize, key: &Hash) -> Extent {
+        while node.is_branch() {
+            node = self.find_child(node, key, depth);
+            depth += BRANCH_BITS;
+        }
+        node
+    }
+
     /// Returns the hash of `branch` at `hash_index`, which is a result of [`get_hash_index`].
     pub fn read_hash(&self, branch: Extent, hash_index: usize) -> Hash {
         Hash::new(self.get_lines(branch)[hash_index / 2].load()[hash_index % 2])
@@ -96,55 +119,54 @@ impl Arena {
         self.get_lines(bucket).iter().map(|line| line.load().map(Hash::new).into())
     }
 
-    /// Returns the sorted entries of `node`, which is anything but a branch.
-    pub fn read_entries(&self, node: Extent) -> Vec<Entry> {
-        if node.is_page() { self.read_page(node).iter_entries().collect() } else { self.iter_entries(node).collect() }
-    }
-
-    /// Returns a new branch with the hashes of `branch`, and with `children` that have the same entries as its own.
-    pub fn copy_branch(&self, branch: Extent, children: Children) -> Extent {
-        let mut copy = branch;
+    /// Returns a new node with the lines of `node`. A branch gets `children`, which have the same entries as its own.
+    pub fn copy_node(&self, node: Extent, children: Option<Children>) -> Extent {
+        let mut copy = node;
         self.allocate_extents(std::iter::once(&mut copy));
-        let hash_lines = self.get_lines(branch)[FIRST_HASH_LINE..].iter().map(StoredLine::load);
-        for (stored, line) in self.get_lines(copy).iter().zip(children.to_lines().into_iter().chain(hash_lines)) {
-            stored.store(&line);
-        }
+        let kept_lines = &self.get_lines(node)[children.map_or(0, |_| FIRST_HASH_LINE)..];
+        let lines = children.into_iter().flat_map(Children::to_lines).chain(kept_lines.iter().map(StoredLine::load));
+        self.get_lines(copy).iter().zip(lines).for_each(|(stored, line)| stored.store(&line));
         copy
     }
 
     /// Starts to load a whole bucket, or the first `branch_line_count` lines of a branch, into the CPU's cache.
     #[inline]
     pub fn prefetch_node(&self, node: Extent, branch_line_count: usize) {
-        if !node.is_page() {
+        if !node.is_stub() {
             let line_count = if node.is_branch() { branch_line_count } else { node.line_count() };
             self.get_lines(node)[..line_count].iter().for_each(StoredLine::prefetch);
         }
     }
 
-    /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap.
+    /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap. Returns the
+    /// keys whose paths end in a stub.
     pub fn prefetch_paths<'a>(
         &self,
         node: Extent,
         mut depth: usize,
         keys: impl Iterator<Item = &'a Hash>,
         branch_line_count: usize,
-    ) {
+    ) -> Vec<Hash> {
         if !node.is_branch() {
-            return;
+            return if node.is_stub() { keys.copied().collect() } else { Vec::new() };
         }
+        let mut missing_keys = Vec::new();
         let mut cursors: Vec<_> = keys.map(|key| (key, node)).collect();
         while !cursors.is_empty() {
             // A loop of its own, in which no jump depends on a load that can miss.
             cursors.iter_mut().for_each(|(key, node)| *node = self.find_child(*node, key, depth));
             let mut previous = Extent::default();
-            cursors.retain(|&(_, node)| {
-                if std::mem::replace(&mut previous, node) != node {
+            cursors.retain(|&(key, node)| {
+                if node.is_stub() {
+                    missing_keys.push(*key);
+                } else if std::mem::replace(&mut previous, node) != node {
                     self.prefetch_node(node, branch_line_count);
                 }
                 node.is_branch()
             });
             depth += BRANCH_BITS;
         }
+        missing_keys
     }
 }
 
@@ -167,4 +189,15 @@ pub fn get_child_index(key: &Hash, depth: usize) -> usize {
 /// Splits sorted `entries`, whose keys share their first `depth` bits, by the next bit.
 pub fn split_entries(entries: &[Entry], depth: usize) -> (&[Entry], &[Entry]) {
     entries.split_at(entries.partition_point(|(key, _)| !get_bit(key, depth)))
+}
+
+/// Splits sorted `entries`, whose keys share their first `depth` bits, by the child of the branch at that depth.
+pub fn group_by_child(mut entries: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
+    let mut groups = [&entries[..0]; BRANCH_WIDTH];
+    while let Some((first_key, _)) = entries.first() {
+        let child_index = get_child_index(first_key, depth);
+        let group_length = entries.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
+        (groups[child_index], entries) = entries.split_at(group_length);
+    }
+    groups
 }

@@ -1,11 +1,14 @@
 //! Proofs of a key's value or absence under a state root.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::Hash;
 
-use super::arena::{Arena, Extent};
+use super::Version;
 use super::hashing::{hash_branch, hash_leaf};
 use super::node::{BRANCH_BITS, Entry, get_bit, get_child_index, get_hash_index, split_entries};
+use super::prefix::KeyPrefix;
 use crate::error::{ProofError, check_root};
 
 const KEY_BITS: usize = 256;
@@ -33,7 +36,8 @@ pub fn verify_state_proof(root: Hash, key: &Hash, proof: &StateProof) -> Result<
     Ok(proof.leaf.filter(|(leaf_key, _)| leaf_key == key).map_or(Hash::ZERO, |(_, value)| value))
 }
 
-pub(super) fn build_proof(arena: &Arena, mut node: Extent, key: &Hash) -> StateProof {
+pub(super) fn build_proof(version: &Version, key: &Hash) -> io::Result<StateProof> {
+    let (arena, mut node) = (version.get_arena(), version.root.node.extent);
     let mut siblings = Vec::new();
     while node.is_branch() {
         let children = arena.read_children(node);
@@ -46,7 +50,7 @@ pub(super) fn build_proof(arena: &Arena, mut node: Extent, key: &Hash) -> StateP
         }
         node = children.0[children.find_occupied_child(first_child, width).unwrap_or(first_child)].extent;
     }
-    let mut entries = &arena.read_entries(node)[..];
+    let mut entries = &version.read_entries(node, KeyPrefix::new(key, siblings.len()))?[..];
     while entries.len() > 1 {
         let depth = siblings.len();
         let (left, right) = split_entries(entries, depth);
@@ -54,11 +58,11 @@ pub(super) fn build_proof(arena: &Arena, mut node: Extent, key: &Hash) -> StateP
         siblings.push(hash_entries(off_path, depth + 1));
         entries = on_path;
     }
-    StateProof { leaf: entries.first().copied(), siblings }
+    Ok(StateProof { leaf: entries.first().copied(), siblings })
 }
 
 /// Returns the hash of the subtree at `depth` that holds the sorted `entries`.
-fn hash_entries(entries: &[Entry], depth: usize) -> Hash {
+pub(super) fn hash_entries(entries: &[Entry], depth: usize) -> Hash {
     match entries {
         [] => Hash::ZERO,
         [(key, value)] => hash_leaf(key, value),

@@ -5,18 +5,20 @@
 
 use std::cell::Cell;
 use std::cmp::Ordering;
+use std::io;
 
 use interlane_primitives::Hash;
 use rayon::prelude::*;
 
 use super::arena::{Arena, Extent, Line, StoredLine};
-use super::budget::MemoryBudget;
-use super::eviction::Evictor;
 use super::hashing::{HashGraph, HashId};
 use super::node::{
     BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, MAX_BUCKET_ENTRIES, NodeRef, Subtree,
-    get_child_index, get_hash_index, split_entries,
+    get_child_index, get_hash_index, group_by_child,
 };
+use super::node_cache::MAX_EXPANSION_UTILIZATION;
+use super::prefix::KeyPrefix;
+use super::stored::StoredEntries;
 use super::versions::VersionId;
 
 /// Changes that are staged together. Their old and new nodes fit the second-level cache.
@@ -24,6 +26,14 @@ const MAX_STAGED_CHANGES: usize = 128;
 /// Changes below one branch from which its children are updated in parallel. Fewer take under 40 ms on one thread, and
 /// waking the rayon pool would add much to their CPU time.
 const MIN_PARALLEL_CHANGES: usize = 16_384;
+/// Like [`MAX_STAGED_CHANGES`], for changes below stubs. Each of them stages the entries of its whole stub.
+const MAX_STAGED_MISSES: usize = 16;
+/// Like [`MIN_PARALLEL_CHANGES`], for changes below stubs, each of which takes ten times as long.
+const MIN_PARALLEL_MISSES: usize = 512;
+/// Changes from which the share below stubs is estimated.
+const SAMPLED_CHANGES: usize = 16;
+/// The capacity above which a buffer of [`Staging`] is not kept for the next update.
+const MAX_RETAINED_LINES: usize = 1 << 14;
 
 thread_local! {
     /// Reused, so that it stays in the CPU's cache from one update to the next.
@@ -57,37 +67,42 @@ pub fn normalize_changes(changes: &mut Vec<Entry>) {
     });
 }
 
-/// How an update stays within the memory budget.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum UpdateKind {
-    /// The changed nodes stay in memory, and a sweep evicts others afterwards.
-    Block,
-    /// The changed nodes are evicted as they are built.
-    Load,
+/// What all threads of one update share.
+#[derive(Clone, Copy)]
+pub struct UpdateContext<'a> {
+    pub arena: &'a Arena,
+    pub version: VersionId,
+    /// Has the entries of the stubs. `None` if there is no stub.
+    pub stored: Option<&'a dyn StoredEntries>,
 }
 
-/// Returns the subtree at `depth` after the normalized `changes`, and the nodes below `node` that it no longer uses.
-pub fn apply_changes(
-    arena: &Arena,
-    version: VersionId,
-    kind: UpdateKind,
-    node: NodeRef,
-    depth: usize,
-    changes: &[Entry],
-) -> (Subtree, Vec<NodeRef>) {
+/// What an update has done to the arena.
+#[derive(Default)]
+pub struct UpdateEffects {
+    /// The nodes of the old subtree that the new one does not use.
+    pub superseded: Vec<NodeRef>,
+    pub allocated_line_count: usize,
+    /// The failure to read a stub. The new subtree is then well formed, but lacks entries.
+    pub error: Option<io::Error>,
+}
+
+/// Returns the subtree at `depth` after the normalized `changes`, which are at least one.
+pub fn apply_changes(context: UpdateContext, node: NodeRef, depth: usize, changes: &[Entry]) -> (Subtree, UpdateEffects) {
     let superseded = Vec::with_capacity(6 * changes.len().min(MIN_PARALLEL_CHANGES));
-    let mut updater = Updater { arena, version, kind, superseded, staging: STAGING.take() };
+    let effects = UpdateEffects { superseded, ..UpdateEffects::default() };
+    let mut updater = Updater { context, effects, max_staged_changes: MAX_STAGED_CHANGES, staging: STAGING.take() };
     let subtree = updater.update_subtree(node, depth, changes);
+    updater.staging.graph.lines.shrink_to(MAX_RETAINED_LINES);
+    updater.staging.merged_entries.shrink_to(MAX_RETAINED_LINES);
     STAGING.set(updater.staging);
-    (subtree, updater.superseded)
+    (subtree, updater.effects)
 }
 
 /// One thread's part of an update.
 struct Updater<'a> {
-    arena: &'a Arena,
-    version: VersionId,
-    kind: UpdateKind,
-    superseded: Vec<NodeRef>,
+    context: UpdateContext<'a>,
+    effects: UpdateEffects,
+    max_staged_changes: usize,
     staging: Staging,
 }
 
@@ -98,6 +113,7 @@ struct Staging {
     graph: HashGraph,
     /// Children precede their parents.
     nodes: Vec<StagedNode>,
+    stored_entries: Vec<Entry>,
     merged_entries: Vec<Entry>,
 }
 
@@ -120,13 +136,20 @@ struct NewSubtree {
 impl Updater<'_> {
     /// Applies `changes` and stores the new nodes. Nothing is staged before and after the call.
     fn update_subtree(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> Subtree {
-        let arena = self.arena;
-        if changes.len() <= MAX_STAGED_CHANGES {
-            arena.prefetch_paths(node.extent, depth, changes.iter().map(|(key, _)| key), BRANCH_LINES);
+        let (arena, max_staged_changes) = (self.context.arena, self.max_staged_changes);
+        if changes.len() <= MAX_STAGED_CHANGES && max_staged_changes == MAX_STAGED_CHANGES {
+            let missing_keys = arena.prefetch_paths(node.extent, depth, changes.iter().map(|(key, _)| key), BRANCH_LINES);
+            if let Some(stored) = self.context.stored.filter(|_| missing_keys.len() > 1) {
+                stored.prefetch_keys(&missing_keys);
+            }
+            if missing_keys.len() > MAX_STAGED_MISSES {
+                self.max_staged_changes = MAX_STAGED_MISSES;
+            }
         }
         let root = self.stage_node(node, depth, changes);
+        self.max_staged_changes = max_staged_changes;
         let Staging { graph, nodes, .. } = &mut self.staging;
-        arena.allocate_extents(nodes.iter_mut().map(|node| &mut node.extent));
+        self.effects.allocated_line_count += arena.allocate_extents(nodes.iter_mut().map(|node| &mut node.extent));
         nodes.iter().for_each(|node| arena.get_lines(node.extent).iter().for_each(StoredLine::prefetch));
         let hash = graph.evaluate(root.hash);
         let extent = root.staged_index.map_or(root.node.extent, |index| nodes[index as usize].extent);
@@ -141,59 +164,103 @@ impl Updater<'_> {
                 .for_each(|(stored, line)| stored.store(line));
         }
         graph.lines.clear();
-        let mut node = NodeRef { extent, ..root.node };
-        if self.kind == UpdateKind::Load
-            && changes.len() <= MAX_STAGED_CHANGES
-            && arena.compute_reserve_deficit(MemoryBudget::is_exhausted_for_loads) > 0.0
-        {
-            node = Evictor::new(arena, self.version, &mut self.superseded).evict_changed(node);
-        }
-        Subtree { node, hash }
+        Subtree { node: NodeRef { extent, ..root.node }, hash }
     }
 
     fn stage_node(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
+        if node.extent.is_stub() {
+            return self.stage_stub(depth, changes);
+        }
         let is_empty = node.extent.line_count() == 0;
         if !is_empty {
-            self.superseded.push(node);
+            self.effects.superseded.push(node);
         }
         if node.extent.is_branch() || (is_empty && changes.len() > MAX_BUCKET_ENTRIES) {
             return self.stage_branch(node.extent, depth, changes);
         }
         let mut entries = std::mem::take(&mut self.staging.merged_entries);
-        if node.extent.is_page() {
-            merge_entries(self.arena.read_page(node.extent).iter_entries(), changes, &mut entries);
-        } else {
-            merge_entries(self.arena.iter_entries(node.extent), changes, &mut entries);
-        }
-        let subtree = match entries.len() {
-            0 => self.wrap_stored(Subtree::default()),
+        merge_entries(self.context.arena.iter_entries(node.extent), changes, &mut entries);
+        let subtree = self.stage_entries(&entries, depth);
+        self.staging.merged_entries = entries;
+        subtree
+    }
+
+    /// Stages a whole subtree with the sorted `entries`, none of which is zero.
+    fn stage_entries(&mut self, entries: &[Entry], depth: usize) -> NewSubtree {
+        match entries.len() {
+            0 => self.wrap_allocated(Subtree::default()),
             1..=MAX_BUCKET_ENTRIES => {
                 let first_line = self.staging.graph.lines.len();
-                self.staging.graph.lines.extend(entries.iter().map(|(key, value)| [key.0, value.0]));
-                let hash = self.hash_entries(&entries, first_line, depth);
+                let hash = self.staging.graph.add_entries(entries, depth);
                 self.push_node(first_line, entries.len(), hash)
             }
-            _ => self.stage_branch(Extent::default(), depth, &entries),
-        };
-        if entries.capacity() <= MAX_STAGED_CHANGES {
-            self.staging.merged_entries = entries;
+            _ => self.stage_branch(Extent::default(), depth, entries),
         }
+    }
+
+    #[cold]
+    fn stage_stub(&mut self, depth: usize, changes: &[Entry]) -> NewSubtree {
+        let UpdateContext { arena, stored, .. } = self.context;
+        let stored = stored.expect("only a stored trie has stubs");
+        let Staging { stored_entries, merged_entries, .. } = &mut self.staging;
+        if let Err(error) = stored.read_entries(KeyPrefix::new(&changes[0].0, depth), stored_entries) {
+            self.effects.error = Some(error);
+            stored_entries.clear();
+        }
+        let mut entries = std::mem::take(merged_entries);
+        merge_entries(stored_entries.drain(..), changes, &mut entries);
+        let subtree = if changes.len() > MAX_STAGED_CHANGES || arena.compute_utilization() < MAX_EXPANSION_UTILIZATION {
+            self.stage_entries(&entries, depth)
+        } else {
+            self.stage_changed_paths(&entries, depth, changes)
+        };
+        self.staging.merged_entries = entries;
         subtree
+    }
+
+    /// Like [`Self::stage_entries`] for the stored entries after `changes`, with a stub for each unchanged subtree.
+    fn stage_changed_paths(&mut self, entries: &[Entry], depth: usize, changes: &[Entry]) -> NewSubtree {
+        if changes.is_empty() && entries.len() > 1 {
+            let hash = self.staging.graph.add_entries(entries, depth);
+            return NewSubtree { node: NodeRef::STUB, staged_index: None, hash };
+        }
+        if entries.len() <= MAX_BUCKET_ENTRIES {
+            return self.stage_entries(entries, depth);
+        }
+        let (entries, changes) = (group_by_child(entries, depth), group_by_child(changes, depth));
+        let changed: [_; BRANCH_WIDTH] = std::array::from_fn(|index| {
+            (!entries[index].is_empty())
+                .then(|| self.stage_changed_paths(entries[index], depth + BRANCH_BITS, changes[index]))
+        });
+        let children = Children(changed.map(|child| child.map_or(NodeRef::default(), |child| child.node)));
+        self.stage_parent(Extent::default(), children, changed)
     }
 
     /// Applies `changes` to `old_branch`, which may be the empty subtree.
     fn stage_branch(&mut self, old_branch: Extent, depth: usize, changes: &[Entry]) -> NewSubtree {
-        let arena = self.arena;
+        let arena = self.context.arena;
         let mut children = if old_branch.is_branch() { arena.read_children(old_branch) } else { Children::default() };
         let changed = self.update_children(&mut children, depth, changes);
+        self.stage_parent(old_branch, children, changed)
+    }
+
+    /// Stages the replacement of `old_branch`, which has `children` now.
+    #[inline]
+    fn stage_parent(
+        &mut self,
+        old_branch: Extent,
+        children: Children,
+        changed: [Option<NewSubtree>; BRANCH_WIDTH],
+    ) -> NewSubtree {
+        let arena = self.context.arena;
         if !children.has_multiple_entries(0, BRANCH_WIDTH) {
             // A single entry has the same hash at every depth, so its bucket replaces the branch.
             let Some(index) = children.find_occupied_child(0, BRANCH_WIDTH) else {
-                return self.wrap_stored(Subtree::default());
+                return self.wrap_allocated(Subtree::default());
             };
             return changed[index].unwrap_or_else(|| {
                 let hash = arena.read_hash(old_branch, get_hash_index(index, 1));
-                self.wrap_stored(Subtree { node: children.0[index], hash })
+                self.wrap_allocated(Subtree { node: children.0[index], hash })
             });
         }
         let Staging { graph, nodes, .. } = &mut self.staging;
@@ -221,22 +288,24 @@ impl Updater<'_> {
         let indexes = (0..BRANCH_WIDTH).filter(|&index| !groups[index].is_empty());
         let mut changed = [None; BRANCH_WIDTH];
         // A bucket that splits adds its own entries to the changes, and its siblings can be staged already.
-        if changes.len() <= MAX_STAGED_CHANGES || !self.staging.graph.lines.is_empty() {
+        if changes.len() <= self.max_staged_changes || !self.staging.graph.lines.is_empty() {
             indexes.for_each(|index| changed[index] = Some(self.stage_node(children.0[index], depth, groups[index])));
         } else {
             let indexes = Vec::from_iter(indexes);
-            let subtrees = if changes.len() < MIN_PARALLEL_CHANGES {
+            let subtrees = if !self.is_worth_parallelizing(children, depth, changes) {
                 indexes.iter().map(|&index| self.update_subtree(children.0[index], depth, groups[index])).collect()
             } else {
-                let update_child = |&index: &usize| {
-                    apply_changes(self.arena, self.version, self.kind, children.0[index], depth, groups[index])
-                };
-                let (subtrees, superseded): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
-                self.superseded.extend(superseded.into_iter().flatten());
+                let update_child = |&index: &usize| apply_changes(self.context, children.0[index], depth, groups[index]);
+                let (subtrees, effects): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
+                for UpdateEffects { superseded, allocated_line_count, error } in effects {
+                    self.effects.superseded.extend(superseded);
+                    self.effects.allocated_line_count += allocated_line_count;
+                    self.effects.error = self.effects.error.take().or(error);
+                }
                 subtrees
             };
             for (index, subtree) in indexes.into_iter().zip(subtrees) {
-                changed[index] = Some(self.wrap_stored(subtree));
+                changed[index] = Some(self.wrap_allocated(subtree));
             }
         }
         for (child, changed) in children.0.iter_mut().zip(&changed) {
@@ -245,27 +314,27 @@ impl Updater<'_> {
         changed
     }
 
-    fn wrap_stored(&mut self, Subtree { node, hash }: Subtree) -> NewSubtree {
+    /// Returns whether `changes` to `children`, which are at `child_depth`, take long enough for the rayon pool.
+    fn is_worth_parallelizing(&self, children: &Children, child_depth: usize, changes: &[Entry]) -> bool {
+        if changes.len() < MIN_PARALLEL_MISSES || changes.len() >= MIN_PARALLEL_CHANGES || self.context.stored.is_none() {
+            return changes.len() >= MIN_PARALLEL_CHANGES;
+        }
+        let step = changes.len() / SAMPLED_CHANGES;
+        let is_missing = |(key, _): &&Entry| {
+            let child = children.0[get_child_index(key, child_depth - BRANCH_BITS)].extent;
+            self.context.arena.find_leaf_node(child, child_depth, key).is_stub()
+        };
+        changes.iter().step_by(step).filter(is_missing).count() * step >= MIN_PARALLEL_MISSES
+    }
+
+    fn wrap_allocated(&mut self, Subtree { node, hash }: Subtree) -> NewSubtree {
         NewSubtree { node, staged_index: None, hash: self.staging.graph.add_known(hash) }
     }
 
     fn push_node(&mut self, first_line: usize, line_count: usize, hash: HashId) -> NewSubtree {
         let (extent, staged_index) = (Extent::new(0, line_count), Some(self.staging.nodes.len() as u32));
         self.staging.nodes.push(StagedNode { first_line, extent, parent: None });
-        NewSubtree { node: NodeRef { extent, created_in: self.version }, staged_index, hash }
-    }
-
-    /// Returns the hash of the subtree at `depth` whose `entries` are staged from `first_line`.
-    fn hash_entries(&mut self, entries: &[Entry], first_line: usize, depth: usize) -> HashId {
-        if entries.len() == 1 {
-            return HashId::for_leaf(first_line);
-        }
-        let (left, right) = split_entries(entries, depth);
-        let inputs = [(left, first_line), (right, first_line + left.len())]
-            .map(|(half, first_line)| (!half.is_empty()).then(|| self.hash_entries(half, first_line, depth + 1)));
-        let graph = &mut self.staging.graph;
-        graph.lines.push(Line::default());
-        graph.add_branch(graph.lines.len() - 1, inputs)
+        NewSubtree { node: NodeRef { extent, created_in: self.context.version }, staged_index, hash }
     }
 }
 
@@ -291,16 +360,6 @@ fn hash_children(
         }
     }
     hashes[0].expect("an update has at least one change")
-}
-
-fn group_by_child(mut changes: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
-    let mut groups = [&changes[..0]; BRANCH_WIDTH];
-    while let Some((first_key, _)) = changes.first() {
-        let child_index = get_child_index(first_key, depth);
-        let group_length = changes.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
-        (groups[child_index], changes) = changes.split_at(group_length);
-    }
-    groups
 }
 
 /// Sets `merged` to the sorted `entries` after the sorted `changes`, without zero values.

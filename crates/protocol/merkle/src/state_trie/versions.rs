@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use super::arena::{Arena, Extent};
 use super::node::NodeRef;
 
-/// Identifies a version among those that share an arena.
+/// Identifies a version among those that descend from one first version.
 pub type VersionId = u64;
 
 struct VersionRecord {
@@ -27,13 +27,23 @@ struct VersionRecord {
 }
 
 /// The versions that have a handle, and their common ancestors.
-#[derive(Default)]
 pub struct VersionTree {
     records: BTreeMap<VersionId, VersionRecord>,
     last_id: VersionId,
+    is_arena_shared: bool,
 }
 
+/// The id of the version from which all others of a [`VersionTree`] descend.
+pub const FIRST_VERSION_ID: VersionId = 1;
+
 impl VersionTree {
+    /// Records the first version, with a handle.
+    pub fn new(root: NodeRef, is_arena_shared: bool) -> Self {
+        let mut tree = Self { records: BTreeMap::new(), last_id: FIRST_VERSION_ID, is_arena_shared };
+        tree.insert(FIRST_VERSION_ID, None, root, Vec::new());
+        tree
+    }
+
     /// Returns an id above every earlier one.
     pub fn reserve_id(&mut self) -> VersionId {
         self.last_id += 1;
@@ -68,8 +78,8 @@ impl VersionTree {
             siblings.extend(&children);
         }
         let Some(&child) = children.first() else {
-            // Without a parent this was the last version. The whole arena is dropped, but that does not free its pages.
-            let ancestor = parent.or_else(|| arena.has_allocated_pages().then_some(0));
+            // Without a parent this was the last version. A shared arena outlives it.
+            let ancestor = parent.or(self.is_arena_shared.then_some(0));
             return arena
                 .free_extents(ancestor.map_or(Vec::new(), |ancestor| list_nodes_created_after(arena, root, ancestor)));
         };
@@ -86,7 +96,8 @@ impl VersionTree {
     }
 }
 
-fn list_nodes_created_after(arena: &Arena, root: NodeRef, version: VersionId) -> Vec<Extent> {
+/// Returns the nodes with lines that `root` reaches and that a version after `version` created.
+pub fn list_nodes_created_after(arena: &Arena, root: NodeRef, version: VersionId) -> Vec<Extent> {
     let (mut stack, mut created) = (vec![root], Vec::new());
     while let Some(NodeRef { extent, created_in }) = stack.pop() {
         if created_in > version {

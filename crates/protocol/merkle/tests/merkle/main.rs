@@ -1,8 +1,6 @@
 //! Tests of the Merkle structures against reference implementations.
 
-mod blob_store;
 mod index_tree;
-mod memory_budget;
 mod mountain_range;
 mod state_trie;
 
