@@ -2,6 +2,7 @@
 
 use std::{
     io,
+    ops::Range,
     path::{Path, PathBuf},
     sync::Arc,
 };
@@ -10,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::{
-    Damage, DiskHealth, File, decode_with_checksum, encode_with_checksum,
+    Damage, DiskHealth, File, FileAdvice, decode_with_checksum, encode_with_checksum,
     file_system::{FileSystem, OsFileSystem, TEMPORARY_SUFFIX},
     health::is_device_error,
     is_resource_error,
@@ -224,5 +225,9 @@ impl File for ReportingFile {
 
     fn sync(&self) -> io::Result<()> {
         self.location.run_operation(Access::Write, |_| self.file.sync())
+    }
+
+    fn advise(&self, range: Range<u64>, advice: FileAdvice) {
+        self.file.advise(range, advice);
     }
 }

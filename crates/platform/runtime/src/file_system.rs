@@ -3,6 +3,7 @@
 use std::{
     fs,
     io::{self, Write},
+    ops::Range,
     os::unix::fs::FileExt,
     path::Path,
     sync::Arc,
@@ -37,6 +38,19 @@ pub trait File: Send + Sync {
     fn set_length(&self, length: u64) -> io::Result<()>;
     /// Makes the contents durable.
     fn sync(&self) -> io::Result<()>;
+    /// Passes `advice` for the pages that overlap `range` to the page cache. It has no effect except on Linux.
+    fn advise(&self, _range: Range<u64>, _advice: FileAdvice) {}
+}
+
+/// How a part of a file will be used.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum FileAdvice {
+    /// Turns off the readahead of the whole file.
+    Random,
+    /// Starts to read the pages, without waiting for them.
+    WillNeed,
+    /// Drops the pages that are synced.
+    DontNeed,
 }
 
 pub(crate) struct OsFileSystem;
@@ -133,5 +147,18 @@ impl File for fs::File {
     fn sync(&self) -> io::Result<()> {
         crate::sync_delay::apply_sync_delay();
         self.sync_data()
+    }
+
+    #[cfg(target_os = "linux")]
+    fn advise(&self, range: Range<u64>, advice: FileAdvice) {
+        const PAGE_BYTES: u64 = 4096;
+        let advice = match advice {
+            FileAdvice::Random => rustix::fs::Advice::Random,
+            FileAdvice::WillNeed => rustix::fs::Advice::WillNeed,
+            FileAdvice::DontNeed => rustix::fs::Advice::DontNeed,
+        };
+        let offset = range.start / PAGE_BYTES * PAGE_BYTES;
+        let length = std::num::NonZeroU64::new(range.end.next_multiple_of(PAGE_BYTES) - offset);
+        rustix::fs::fadvise(self, offset, length, advice).ok();
     }
 }

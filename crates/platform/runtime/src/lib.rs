@@ -28,7 +28,7 @@ pub use batching::{build_batching_executor, record_batched_event};
 pub use checksum::{decode_with_checksum, encode_with_checksum};
 pub use directory::Directory;
 pub use exit::ExitRequest;
-pub use file_system::File;
+pub use file_system::{File, FileAdvice};
 pub use handle::{Runtime, RuntimeConfig};
 pub use health::{Damage, DiskHealth, ResourceError, catch_panic, is_panic_caught, is_resource_error};
 pub use job_class::{CpuShare, JobClass};

@@ -187,7 +187,7 @@ impl Arena {
         if std::mem::take(&mut allocator.has_overflowed) {
             allocator.free_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
         }
-        let retained_count = if self.compute_utilization() < 1.0 { 0 } else { 8 * retained_count };
+        let retained_count = if self.compute_utilization(0) < 1.0 { 0 } else { 8 * retained_count };
         allocator.overflow_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
         while let Some(first_line) = allocator.overflow_space.remove_empty_chunk() {
             let offset = first_line % REGION_LINES;
@@ -202,9 +202,9 @@ impl Arena {
         extent.first_line() / CHUNK_STRIDE >= self.capacity_chunks
     }
 
-    /// Returns the lines in use as a fraction of the capacity. It can exceed 1.
-    pub fn compute_utilization(&self) -> f64 {
-        (self.count_used_lines() + 1) as f64 / (self.capacity_chunks * CHUNK_LINES) as f64
+    /// Returns the lines in use and `added_line_count` as a fraction of the capacity. It can exceed 1.
+    pub fn compute_utilization(&self, added_line_count: usize) -> f64 {
+        (self.count_used_lines() + added_line_count) as f64 / (self.capacity_chunks * CHUNK_LINES).max(1) as f64
     }
 
     pub fn count_used_lines(&self) -> usize {

@@ -16,6 +16,9 @@ use super::update::{UpdateContext, apply_changes};
 use super::versions::{FIRST_VERSION_ID, list_nodes_created_after};
 use super::{StateTrie, Version};
 
+/// An entry's own line, and about its share of the branches.
+const LINES_PER_ENTRY: usize = 2;
+
 /// Takes subtrees in key order. They cover every key, and their depths are multiples of [`BRANCH_BITS`].
 pub struct TrieBuilder {
     cache: Arc<NodeCache>,
@@ -28,14 +31,17 @@ impl TrieBuilder {
         Self { cache, levels: Vec::new() }
     }
 
-    /// Returns whether the cache has room for subtrees that could be stubs.
-    pub fn has_spare_capacity(&self) -> bool {
-        self.cache.arena.compute_utilization() < MAX_EXPANSION_UTILIZATION
+    /// Returns whether the cache has room for `entry_count` entries that could stay on disk.
+    pub fn has_capacity_for(&self, entry_count: usize) -> bool {
+        self.cache.arena.compute_utilization(LINES_PER_ENTRY * entry_count) < MAX_EXPANSION_UTILIZATION
     }
 
     /// Adds a subtree that stays on disk. It has at least two entries, or a zero `hash` and none.
     pub fn push_stub(&mut self, depth: usize, hash: Hash) {
-        self.push_subtree(depth, Subtree { node: if hash.is_zero() { NodeRef::default() } else { NodeRef::STUB }, hash });
+        self.push_subtree(
+            depth,
+            Subtree { node: if hash.is_zero() { NodeRef::default() } else { NodeRef::STUB }, hash },
+        );
     }
 
     /// Adds `subtrees` in memory. Each is given by its sorted entries, none of which is zero, and its depth.

@@ -72,13 +72,15 @@ struct Sweep {
 impl Evictor<'_> {
     /// Advances the clock for the update, and follows it from `hand`. Returns the replacements of `root` and `hand`.
     pub fn evict_nodes(mut self, root: NodeRef, hand: u64) -> (NodeRef, u64) {
-        let (utilization, has_overflow) = (self.arena.compute_utilization(), self.arena.reclaim_memory());
+        let (utilization, has_overflow) = (self.arena.compute_utilization(0), self.arena.reclaim_memory());
         let mut growth = 0;
         if utilization > MIN_EVICTION_UTILIZATION || has_overflow {
             let replaced_line_count = self.effects.superseded.iter().map(|node| node.extent.line_count()).sum();
             growth = self.effects.allocated_line_count.saturating_sub(replaced_line_count);
-            let pressure = ((utilization - MIN_EVICTION_UTILIZATION) / (1.0 - MIN_EVICTION_UTILIZATION)).clamp(0.0, 1.0);
-            let fraction = pressure * (MAX_EVICTION_RATIO * growth) as f64 / self.arena.count_used_lines().max(1) as f64;
+            let pressure =
+                ((utilization - MIN_EVICTION_UTILIZATION) / (1.0 - MIN_EVICTION_UTILIZATION)).clamp(0.0, 1.0);
+            let fraction =
+                pressure * (MAX_EVICTION_RATIO * growth) as f64 / self.arena.count_used_lines().max(1) as f64;
             let min_distance = if has_overflow { REVOLUTION / UPDATES_PER_OVERFLOW_REVOLUTION } else { 0 };
             self.clock.advance_hand(((fraction * REVOLUTION as f64) as u64).max(min_distance));
         }

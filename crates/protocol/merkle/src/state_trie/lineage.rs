@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 
 use super::node::Entry;
 use super::stored::StoredEntries;
+use super::update::normalize_changes;
 use super::versions::VersionId;
 
 /// The nearest stored version among a version and its ancestors.
@@ -18,11 +19,25 @@ pub struct StoredAncestor {
     pub entries: Arc<dyn StoredEntries>,
 }
 
+/// An ancestor of a version that has other descendants too. They can evict its nodes only if it is stored as well.
+pub struct Fork {
+    /// Sorted. They lead here from the previous fork, or from the stored ancestor.
+    pub changes: Vec<Entry>,
+    node: Arc<Node>,
+}
+
+/// The way from the stored ancestor of a version to that version.
+pub struct UnstoredChanges {
+    pub ancestor: Arc<dyn StoredEntries>,
+    /// Oldest first.
+    pub forks: Vec<Fork>,
+    /// Sorted. They follow those of `forks`.
+    pub changes: Vec<Entry>,
+}
+
 /// One version's end of the list.
 pub struct Lineage {
     node: Arc<Node>,
-    /// The number of stored versions among all related ones.
-    stored_count: Arc<AtomicU64>,
     /// The stored ancestor's node, and the `stored_count` at which it was the nearest.
     cached_ancestor: Mutex<(Weak<Node>, u64)>,
 }
@@ -30,69 +45,105 @@ pub struct Lineage {
 struct Node {
     id: VersionId,
     link: Mutex<Link>,
+    /// The link of each child has a clone.
+    child_token: Arc<()>,
+    /// How often any related version has been stored.
+    stored_count: Arc<AtomicU64>,
 }
 
-#[derive(Clone)]
 enum Link {
     Stored(Arc<dyn StoredEntries>),
-    /// The parent is `None` only during a drop.
-    Changed(Option<Arc<Node>>, Arc<Vec<Entry>>),
+    Changed {
+        /// `None` only during a drop.
+        parent: Option<Arc<Node>>,
+        changes: Arc<Vec<Entry>>,
+        _parent_token: Arc<()>,
+    },
 }
 
 impl Lineage {
     pub fn new(id: VersionId, stored: Arc<dyn StoredEntries>) -> Self {
-        let node = Arc::new(Node { id, link: Mutex::new(Link::Stored(stored)) });
-        Self { node, stored_count: Arc::default(), cached_ancestor: Mutex::default() }
+        let (child_token, stored_count, cached_ancestor) = Default::default();
+        Self {
+            node: Arc::new(Node { id, link: Link::Stored(stored).into(), child_token, stored_count }),
+            cached_ancestor,
+        }
     }
 
     /// Returns the lineage of the child `id`, which differs by `changes`.
     pub fn create_child(&self, id: VersionId, changes: Vec<Entry>) -> Self {
-        let link = Mutex::new(Link::Changed(Some(self.node.clone()), Arc::new(changes)));
-        let cached_ancestor = Mutex::new(self.cached_ancestor.lock().clone());
-        Self { node: Arc::new(Node { id, link }), stored_count: self.stored_count.clone(), cached_ancestor }
+        let (parent, _parent_token) = (Some(self.node.clone()), self.node.child_token.clone());
+        let link = Link::Changed { parent, changes: Arc::new(changes), _parent_token }.into();
+        let node = Node { id, link, child_token: Arc::default(), stored_count: self.node.stored_count.clone() };
+        Self { node: Arc::new(node), cached_ancestor: self.cached_ancestor.lock().clone().into() }
     }
 
     pub fn mark_stored(&self, stored: Arc<dyn StoredEntries>) {
-        let previous = std::mem::replace(&mut *self.node.link.lock(), Link::Stored(stored));
-        self.stored_count.fetch_add(1, Ordering::Release);
-        drop(previous);
+        self.node.mark_stored(stored);
     }
 
     pub fn find_stored_ancestor(&self) -> StoredAncestor {
-        let stored_count = self.stored_count.load(Ordering::Acquire);
+        let stored_count = self.node.stored_count.load(Ordering::Acquire);
         let cached = &mut *self.cached_ancestor.lock();
         let start = cached.0.upgrade().filter(|_| cached.1 == stored_count).unwrap_or_else(|| self.node.clone());
-        let (node, entries) = walk_to_stored(start, drop);
+        let (node, entries) = walk_to_stored(start, |_, _| ());
         *cached = (Arc::downgrade(&node), stored_count);
         StoredAncestor { id: node.id, entries }
     }
 
-    /// Returns the entries of the stored ancestor, and the changes since, oldest first.
-    pub fn list_changes(&self) -> (Arc<dyn StoredEntries>, Vec<Entry>) {
-        let mut lists = Vec::new();
-        let (_, entries) = walk_to_stored(self.node.clone(), |changes| lists.push(changes));
-        (entries, Vec::from_iter(lists.iter().rev().map(|changes| &changes[..])).concat())
+    pub fn list_changes(&self) -> UnstoredChanges {
+        let mut path = Vec::new();
+        let (_, ancestor) =
+            walk_to_stored(self.node.clone(), |node, changes| path.push((node.clone(), changes.clone())));
+        let (mut forks, mut changes) = (Vec::new(), Vec::new());
+        while let Some((node, node_changes)) = path.pop() {
+            changes.extend_from_slice(&node_changes);
+            let child_count = Arc::strong_count(&node.child_token) - 1;
+            if child_count > 1 && !path.is_empty() {
+                normalize_changes(&mut changes);
+                forks.push(Fork { changes: std::mem::take(&mut changes), node });
+            }
+        }
+        normalize_changes(&mut changes);
+        UnstoredChanges { ancestor, forks, changes }
     }
 }
 
-fn walk_to_stored(mut node: Arc<Node>, mut visit: impl FnMut(Arc<Vec<Entry>>)) -> (Arc<Node>, Arc<dyn StoredEntries>) {
+impl Fork {
+    /// Like [`StateTrie::mark_stored`](super::StateTrie::mark_stored).
+    pub fn mark_stored(&self, stored: Arc<dyn StoredEntries>) {
+        self.node.mark_stored(stored);
+    }
+}
+
+/// Calls `visit` with each node from `node` that is not stored, and returns the first that is.
+fn walk_to_stored(
+    mut node: Arc<Node>,
+    mut visit: impl FnMut(&Arc<Node>, &Arc<Vec<Entry>>),
+) -> (Arc<Node>, Arc<dyn StoredEntries>) {
     loop {
-        let link = node.link.lock().clone();
-        match link {
-            Link::Stored(entries) => return (node, entries),
-            Link::Changed(parent, changes) => {
-                visit(changes);
-                node = parent.expect("a referenced node has its parent");
+        let parent = match &*node.link.lock() {
+            Link::Stored(entries) => return (node.clone(), entries.clone()),
+            Link::Changed { parent, changes, .. } => {
+                visit(&node, changes);
+                parent.clone().expect("a referenced node has its parent")
             }
-        }
+        };
+        node = parent;
     }
 }
 
 impl Node {
+    fn mark_stored(&self, stored: Arc<dyn StoredEntries>) {
+        let previous = std::mem::replace(&mut *self.link.lock(), Link::Stored(stored));
+        self.stored_count.fetch_add(1, Ordering::Release);
+        drop(previous);
+    }
+
     fn take_parent(&mut self) -> Option<Arc<Self>> {
         match self.link.get_mut() {
             Link::Stored(_) => None,
-            Link::Changed(parent, _) => parent.take(),
+            Link::Changed { parent, .. } => parent.take(),
         }
     }
 }

@@ -38,6 +38,7 @@ pub use self::entries::StateEntries;
 use self::eviction::Evictor;
 pub use self::hashing::hash_subtrees;
 use self::lineage::Lineage;
+pub use self::lineage::{Fork, UnstoredChanges};
 pub use self::node::{BRANCH_BITS, BRANCH_WIDTH, get_child_index};
 use self::node::{Entry, Subtree};
 pub use self::node_cache::NodeCache;
@@ -45,7 +46,7 @@ pub use self::prefix::KeyPrefix;
 pub use self::proof::{StateProof, verify_state_proof};
 pub use self::stored::{StoredEntries, SubtreeRoot};
 use self::update::UpdateContext;
-pub use self::update::compare_state_keys;
+pub use self::update::{compare_state_keys, normalize_changes};
 use self::versions::{FIRST_VERSION_ID, VersionId, VersionTree};
 
 /// Entries that a load sorts and applies at a time.
@@ -214,7 +215,8 @@ impl std::fmt::Debug for StateTrie {
 
 impl Version {
     fn new_first(cache: Arc<NodeCache>, root: Subtree, stored: Option<Arc<dyn StoredEntries>>) -> Self {
-        let (versions, eviction_hand) = (Mutex::new(VersionTree::new(root.node, stored.is_some())), cache.clock.get_hand());
+        let (versions, eviction_hand) =
+            (Mutex::new(VersionTree::new(root.node, stored.is_some())), cache.clock.get_hand());
         cache.clock.allow_revolution();
         let lineage = stored.map(|stored| Lineage::new(FIRST_VERSION_ID, stored));
         Self { family: Arc::new(Family { cache, versions }), id: FIRST_VERSION_ID, root, lineage, eviction_hand }

@@ -9,10 +9,10 @@ use std::sync::Arc;
 
 use interlane_primitives::Hash;
 
+use super::lineage::UnstoredChanges;
 use super::node::{BRANCH_BITS, BRANCH_LINES, Entry, get_child_index, get_hash_index};
 use super::prefix::KeyPrefix;
 use super::proof::hash_entries;
-use super::update::normalize_changes;
 use super::{StateTrie, Version};
 
 /// Prefixes whose paths are loaded into the CPU's cache together.
@@ -44,12 +44,10 @@ pub struct SubtreeRoot {
 }
 
 impl StateTrie {
-    /// Returns the entries of the nearest stored version among this one and its ancestors, and the sorted changes since.
-    /// Returns `None` for a trie that is only in memory.
-    pub fn list_unstored_changes(&self) -> Option<(Arc<dyn StoredEntries>, Vec<Entry>)> {
-        let (stored, mut changes) = self.0.lineage.as_ref()?.list_changes();
-        normalize_changes(&mut changes);
-        Some((stored, changes))
+    /// Returns the nearest stored version among this one and its ancestors, and the changes since. Returns `None` for a
+    /// trie that is only in memory.
+    pub fn list_unstored_changes(&self) -> Option<UnstoredChanges> {
+        Some(self.0.lineage.as_ref()?.list_changes())
     }
 
     /// Declares that `stored` has the entries of this version. Its descendants read their stubs from there, and may

@@ -87,7 +87,12 @@ pub struct UpdateEffects {
 }
 
 /// Returns the subtree at `depth` after the normalized `changes`, which are at least one.
-pub fn apply_changes(context: UpdateContext, node: NodeRef, depth: usize, changes: &[Entry]) -> (Subtree, UpdateEffects) {
+pub fn apply_changes(
+    context: UpdateContext,
+    node: NodeRef,
+    depth: usize,
+    changes: &[Entry],
+) -> (Subtree, UpdateEffects) {
     let superseded = Vec::with_capacity(6 * changes.len().min(MIN_PARALLEL_CHANGES));
     let effects = UpdateEffects { superseded, ..UpdateEffects::default() };
     let mut updater = Updater { context, effects, max_staged_changes: MAX_STAGED_CHANGES, staging: STAGING.take() };
@@ -138,7 +143,8 @@ impl Updater<'_> {
     fn update_subtree(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> Subtree {
         let (arena, max_staged_changes) = (self.context.arena, self.max_staged_changes);
         if changes.len() <= MAX_STAGED_CHANGES && max_staged_changes == MAX_STAGED_CHANGES {
-            let missing_keys = arena.prefetch_paths(node.extent, depth, changes.iter().map(|(key, _)| key), BRANCH_LINES);
+            let missing_keys =
+                arena.prefetch_paths(node.extent, depth, changes.iter().map(|(key, _)| key), BRANCH_LINES);
             if let Some(stored) = self.context.stored.filter(|_| missing_keys.len() > 1) {
                 stored.prefetch_keys(&missing_keys);
             }
@@ -209,7 +215,8 @@ impl Updater<'_> {
         }
         let mut entries = std::mem::take(merged_entries);
         merge_entries(stored_entries.drain(..), changes, &mut entries);
-        let subtree = if changes.len() > MAX_STAGED_CHANGES || arena.compute_utilization() < MAX_EXPANSION_UTILIZATION {
+        let subtree = if changes.len() > MAX_STAGED_CHANGES || arena.compute_utilization(0) < MAX_EXPANSION_UTILIZATION
+        {
             self.stage_entries(&entries, depth)
         } else {
             self.stage_changed_paths(&entries, depth, changes)
@@ -295,7 +302,8 @@ impl Updater<'_> {
             let subtrees = if !self.is_worth_parallelizing(children, depth, changes) {
                 indexes.iter().map(|&index| self.update_subtree(children.0[index], depth, groups[index])).collect()
             } else {
-                let update_child = |&index: &usize| apply_changes(self.context, children.0[index], depth, groups[index]);
+                let update_child =
+                    |&index: &usize| apply_changes(self.context, children.0[index], depth, groups[index]);
                 let (subtrees, effects): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
                 for UpdateEffects { superseded, allocated_line_count, error } in effects {
                     self.effects.superseded.extend(superseded);
@@ -316,7 +324,8 @@ impl Updater<'_> {
 
     /// Returns whether `changes` to `children`, which are at `child_depth`, take long enough for the rayon pool.
     fn is_worth_parallelizing(&self, children: &Children, child_depth: usize, changes: &[Entry]) -> bool {
-        if changes.len() < MIN_PARALLEL_MISSES || changes.len() >= MIN_PARALLEL_CHANGES || self.context.stored.is_none() {
+        if changes.len() < MIN_PARALLEL_MISSES || changes.len() >= MIN_PARALLEL_CHANGES || self.context.stored.is_none()
+        {
             return changes.len() >= MIN_PARALLEL_CHANGES;
         }
         let step = changes.len() / SAMPLED_CHANGES;

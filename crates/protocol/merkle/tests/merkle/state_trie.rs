@@ -10,7 +10,6 @@ use proptest::collection::vec;
 use proptest::prelude::*;
 use proptest::sample::Index;
 
-use crate::memory_budget::MemoryFile;
 use crate::{get_seeded_config, hash_number};
 
 pub type Model = BTreeMap<Hash, Hash>;
@@ -87,20 +86,16 @@ fn generate_changes() -> impl Strategy<Value = Vec<(Hash, Hash)>> {
 /// The parent of a new version, its changes, and the versions that are dropped afterwards.
 type Step = (Index, Vec<(Hash, Hash)>, Vec<Index>);
 
-fn check_versions(steps: &[Step], probes: &[Hash], limit_bytes: usize, flush_period: usize) {
-    let budget = MemoryFile::default().create_budget(limit_bytes);
-    let empty_trie = StateTrie::new(Some(budget.clone()));
+fn check_versions(steps: &[Step], probes: &[Hash]) {
+    let empty_trie = StateTrie::default();
     let mut versions = vec![(empty_trie.clone(), Model::new())];
-    for (step_index, (parent, changes, dropped)) in steps.iter().cloned().enumerate() {
+    for (parent, changes, dropped) in steps.iter().cloned() {
         let (trie, mut model) = parent.get(&versions).clone();
         model.extend(changes.clone());
         model.retain(|_, value| !value.is_zero());
         versions.push((if changes.len() % 3 == 0 { trie.load_entries(changes) } else { trie.update(changes) }, model));
         for index in dropped.iter().take(versions.len() - 1) {
             versions.remove(index.index(versions.len()));
-        }
-        if step_index % flush_period == 0 {
-            budget.pages().flush().unwrap();
         }
     }
     for (trie, model) in versions {
@@ -113,7 +108,7 @@ fn check_versions(steps: &[Step], probes: &[Hash], limit_bytes: usize, flush_per
             assert_eq!(verify_state_proof(trie.root(), key, &trie.prove(key)), Ok(expected));
         }
     }
-    assert_eq!((empty_trie.count_allocated_nodes(), budget.pages().get_statistics().live_bytes), (0, 0));
+    assert_eq!(empty_trie.count_allocated_nodes(), 0);
 }
 
 proptest! {
@@ -123,11 +118,8 @@ proptest! {
     fn forked_and_dropped_versions_match_their_models(
         steps in vec((any::<Index>(), generate_changes(), vec(any::<Index>(), 0..3)), 1..14),
         probes in vec(generate_key(), 20),
-        flush_period in 1..4usize,
     ) {
-        for limit_bytes in [usize::MAX, 0] {
-            check_versions(&steps, &probes, limit_bytes, flush_period);
-        }
+        check_versions(&steps, &probes);
     }
 
     #[test]
@@ -172,14 +164,7 @@ fn f28_old_handle_retains_only_its_own_version() {
 
 #[test]
 fn threads_update_read_and_drop_forks_concurrently() {
-    for limit_bytes in [usize::MAX, 0] {
-        update_forks_concurrently(limit_bytes);
-    }
-}
-
-fn update_forks_concurrently(limit_bytes: usize) {
-    let budget = &MemoryFile::default().create_budget(limit_bytes);
-    let ancestor = StateTrie::new(Some(budget.clone())).load_entries(build_entries(700, 0));
+    let ancestor = StateTrie::default().load_entries(build_entries(700, 0));
     let node_count = ancestor.count_allocated_nodes();
     std::thread::scope(|scope| {
         for thread_index in 0..4 {
@@ -187,7 +172,6 @@ fn update_forks_concurrently(limit_bytes: usize) {
             scope.spawn(move || {
                 for value in (1..100).map(|round| 4 * round + thread_index) {
                     trie = trie.update(build_entries(700, value));
-                    budget.pages().flush().unwrap();
                     trie.for_each(|_, actual| assert_eq!(*actual, hash_number(value)));
                 }
             });
