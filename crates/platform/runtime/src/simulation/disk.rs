@@ -67,6 +67,8 @@ pub struct DiskImage {
     is_full: bool,
     is_store_damaged: bool,
     usage: DiskUsage,
+    /// The steps of file operations that still succeed. `None` is no limit.
+    remaining_step_count: Option<u64>,
 }
 
 /// The work that a simulated disk has done.
@@ -171,6 +173,18 @@ impl Disk {
 
     pub fn set_full(&self, is_full: bool) {
         self.0.lock().is_full = is_full;
+    }
+
+    pub fn set_write_limit(&self, step_count: Option<u64>) {
+        self.0.lock().remaining_step_count = step_count;
+    }
+
+    /// Fails once the limit of [`Self::set_write_limit`] is reached.
+    fn count_write_step(&self) -> io::Result<()> {
+        if let Some(count) = &mut self.0.lock().remaining_step_count {
+            *count = count.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
+        }
+        Ok(())
     }
 
     /// Creates the store if it is missing, and returns whether it is intact.
@@ -321,14 +335,17 @@ impl FileSystem for Disk {
 
     fn write_file(&self, path: &Path, contents: &[u8]) -> io::Result<()> {
         self.check_free_space(path)?;
+        self.count_write_step()?;
         let file = FileState { contents: contents.to_vec(), synced_length: contents.len(), ..FileState::default() };
         let mut image = self.0.lock();
         image.usage.written_bytes += contents.len() as u64;
         image.files.insert(path.to_owned(), file);
-        Ok(())
+        drop(image);
+        self.count_write_step()
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
+        self.count_write_step()?;
         self.0.lock().files.remove(path);
         Ok(())
     }
@@ -379,16 +396,20 @@ impl File for SimulatedFile {
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         self.disk.check_free_space(&self.path)?;
+        let result = self.disk.count_write_step();
+        let bytes = if result.is_ok() { bytes } else { &bytes[..bytes.len() / 2] };
         let (start, end) = (offset as usize, offset as usize + bytes.len());
         self.disk.0.lock().usage.written_bytes += bytes.len() as u64;
         self.disk.update_file(&self.path, |file| {
             file.prepare_change(start, end);
             file.contents.resize(end.max(file.contents.len()), 0);
             file.contents[start..end].copy_from_slice(bytes);
-        })
+        })?;
+        result
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {
+        self.disk.count_write_step()?;
         self.disk.update_file(&self.path, |file| {
             file.prepare_change(length as usize, usize::MAX);
             file.contents.resize(length as usize, 0);
@@ -396,6 +417,8 @@ impl File for SimulatedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        self.disk.update_file(&self.path, FileState::sync)
+        self.disk.count_write_step()?;
+        self.disk.update_file(&self.path, FileState::sync)?;
+        self.disk.count_write_step()
     }
 }

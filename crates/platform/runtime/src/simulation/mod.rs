@@ -184,6 +184,13 @@ impl Simulation {
         self.update_host(host, |state| state.disk.take_usage())
     }
 
+    /// Lets `step_count` more steps of writing, syncing, truncating or removing a file of `host` succeed, and fails all
+    /// later ones with `StorageFull`. A failed write stores half of its bytes, and a failed sync or replacement of a file
+    /// may take effect. With [`Self::cut_power`], it is a power loss at that step. `None` removes the limit.
+    pub fn set_write_limit(&self, host: &str, step_count: Option<u64>) {
+        self.update_host(host, |state| state.disk.set_write_limit(step_count));
+    }
+
     /// Returns the paths of the files of `host`, which start with `data/` or `key/`. The store is the file `data/store`.
     pub fn list_files(&self, host: &str) -> Vec<String> {
         self.update_host(host, |state| state.disk.list_paths())
