@@ -25,8 +25,10 @@ const TYPICAL_BUCKET_BYTES: usize = 4096;
 /// Bounds the list of recently evicted buckets.
 const MAX_ESTIMATED_BUCKET_COUNT: usize = 1 << 20;
 const CACHE_LOCK_COUNT: usize = 16;
-/// The rest of the cache holds buckets that were read once, such as prefetched ones.
-const REUSED_BUCKET_SHARE: f64 = 0.5;
+/// The share of the buckets that were read again soon after their eviction. The rest is a queue.
+///
+/// A hit does not count as a reuse: the prefetch, the read and the update of one key would promote every bucket.
+const REUSED_BUCKET_SHARE: f64 = 0.25;
 /// Shards that are written at a time. Each takes about three times its size in memory.
 pub const WRITER_THREAD_COUNT: usize = 4;
 
