@@ -276,6 +276,17 @@ impl Disk {
         Ok(())
     }
 
+    pub fn contains_keyspace(&self, name: &str) -> bool {
+        self.0.lock().keyspaces.contains_key(name)
+    }
+
+    pub fn remove_keyspace(&self, name: &str) -> io::Result<()> {
+        self.check_free_space(Path::new(DATA_DIRECTORY))?;
+        self.0.lock().keyspaces.remove(name);
+        self.sync_store();
+        Ok(())
+    }
+
     pub fn sync_store(&self) {
         let image = &mut *self.0.lock();
         image.synced_keyspaces = image.keyspaces.clone();

@@ -15,11 +15,13 @@ use std::{
 use fjall::{KeyspaceCreateOptions, OwnedWriteBatch};
 use xxhash_rust::xxh3::xxh3_128;
 
-use crate::{Damage, decode_with_checksum, encode_with_checksum};
+use crate::{Damage, decode_with_checksum, encode_with_checksum, file_system::sync_parent};
 
 /// The suffixes are the versions of the stored formats.
 const KEYSPACE_NAME: &str = "integrity-v1";
 const SYNC_MARK_FILE: &str = "synced-v1";
+/// Precedes the id of a removed keyspace in the name of an empty file.
+const REMOVAL_MARK_PREFIX: &str = "removed-keyspace-";
 /// The number of the newest batch.
 const LATEST_KEY: &[u8] = b"l";
 /// A batch's number modulo [`RECORDED_BATCH_COUNT`] to that number.
@@ -70,6 +72,10 @@ pub(super) fn check_files(path: &Path) -> Result<(), OpenError> {
         if id > 0 && Some(&id) == ids.last() && !has_tables && !current_path.try_exists()? {
             continue;
         }
+        // So may the deletion of a removed one, which fjall then finishes.
+        if path.join(format!("{REMOVAL_MARK_PREFIX}{id}")).try_exists()? {
+            continue;
+        }
         let (version, checksum, _checksum_type): (u64, u128, u8) =
             borsh::from_slice(&read_required_file(current_path.clone())?)
                 .map_err(|error| describe_damage(current_path, error))?;
@@ -79,6 +85,14 @@ pub(super) fn check_files(path: &Path) -> Result<(), OpenError> {
         }
     }
     Ok(())
+}
+
+/// Durably records, in the database at `path`, that the files in `keyspace_path` may disappear.
+pub(super) fn mark_removed(path: &Path, keyspace_path: &Path) -> io::Result<()> {
+    let id = keyspace_path.file_name().unwrap_or_default().display();
+    let mark_path = path.join(format!("{REMOVAL_MARK_PREFIX}{id}"));
+    fs::File::create(&mark_path)?;
+    sync_parent(&mark_path)
 }
 
 /// The numbers of the committed batches, and the names of the keyspaces.
@@ -145,6 +159,13 @@ impl CommitRecord {
             return Ok(());
         }
         batch.insert(&self.keyspace, key, []);
+        self.commit_batch(batch)
+    }
+
+    /// Records that the keyspace `name` need not exist. The caller excludes other commits.
+    pub fn remove_keyspace(&self, engine: &fjall::Database, name: &str) -> fjall::Result<()> {
+        let mut batch = engine.batch();
+        batch.remove(&self.keyspace, [KEYSPACE_PREFIX, name.as_bytes()].concat());
         self.commit_batch(batch)
     }
 

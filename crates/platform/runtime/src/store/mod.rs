@@ -193,6 +193,34 @@ impl Store {
         Ok(Keyspace(Arc::new((name.to_owned(), backend))))
     }
 
+    /// Returns whether the keyspace `name` has been created.
+    pub fn contains_keyspace(&self, name: &str) -> bool {
+        match &self.0 {
+            Backend::Fjall(database) => database.engine.keyspace_exists(name),
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => disk.contains_keyspace(name),
+        }
+    }
+
+    /// Durably removes `keyspace`. Its files are deleted once no handle and no journal refers to it.
+    ///
+    /// A keyspace that was created after it must exist. fjall would otherwise reuse its id, and replay its journal
+    /// entries into the new keyspace.
+    pub fn remove_keyspace(&self, keyspace: Keyspace) -> io::Result<()> {
+        match &keyspace.0.1 {
+            Backend::Fjall((database, removed)) => {
+                database.publish_writes(|| database.record.remove_keyspace(&database.engine, keyspace.name()))?;
+                database.sync()?;
+                let errors = &database.errors;
+                integrity::mark_removed(&errors.path, removed.path())
+                    .map_err(|error| errors.health.report_resource_error(&errors.path, &error))?;
+                database.publish_writes(|| database.engine.delete_keyspace(removed.clone()))
+            }
+            #[cfg(feature = "simulation")]
+            Backend::Simulated(disk) => disk.remove_keyspace(keyspace.name()),
+        }
+    }
+
     /// Applies all of `batch` or none of it, without a sync. Of several writes to one key, the last one wins.
     pub fn commit(&self, batch: WriteBatch) -> io::Result<()> {
         match &self.0 {

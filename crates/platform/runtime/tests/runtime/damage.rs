@@ -238,3 +238,28 @@ fn an_unreadable_manifest_is_rewritten() {
         assert_eq!(runtime.disk_health().get_damage(), None);
     });
 }
+
+#[test]
+fn a_keyspace_stays_removed_if_the_deletion_of_its_files_is_interrupted() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, store) = (directory.path().join("store"), Store::open(&directory.path().join("store")).unwrap());
+    let (removed, mut batch) = (store.open_keyspace("removed").unwrap(), WriteBatch::new());
+    removed.ingest_sorted([Ok((vec![1], Some(vec![1].into())))].into_iter()).unwrap();
+    batch.insert(&removed, [2], [2]);
+    store.commit(batch).unwrap();
+    fill_store(&store);
+    let files = Vec::from_iter(list_files(&path).into_iter().map(|file| (fs::read(&file).unwrap(), file)));
+    store.remove_keyspace(removed).unwrap();
+    drop(store);
+
+    // fjall deletes the file `current` first.
+    let is_in_removed_directory = |file: &PathBuf| file.parent().is_some_and(|parent| !parent.exists());
+    let deleted = Vec::from_iter(files.iter().filter(|(_, file)| is_in_removed_directory(file)));
+    assert!(deleted.iter().any(|(_, file)| file.ends_with("current")));
+    for (contents, file) in deleted.iter().filter(|(_, file)| !file.ends_with("current")) {
+        fs::create_dir_all(file.parent().unwrap()).and_then(|()| fs::write(file, contents)).unwrap();
+    }
+    check_store(&path, "interrupted").unwrap();
+    assert!(deleted.iter().all(|(_, file)| !file.exists()));
+    assert!(!Store::open(&path).unwrap().contains_keyspace("removed"));
+}
