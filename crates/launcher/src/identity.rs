@@ -14,8 +14,8 @@ use crate::NodeError;
 
 const IDENTITY_FILE: &str = "identity";
 const IDENTITY_MANIFEST: &str = "identity.v1";
-/// Follows the network in the manifest. Earlier releases then refuse the directory, where they would take the newer
-/// formats for damage and set them aside.
+/// Follows the network in both files. Earlier releases then refuse the directory, where they would miss its state, or
+/// take the newer formats for damage and set them aside.
 const FORMAT_SUFFIX: &str = " with data of format 3, which only a later release opens";
 /// Takes the position of [`FORMAT_SUFFIX`] in the directories of commit 639ee01.
 const PREVIOUS_FORMAT_SUFFIX: &str = " with data that only a later release opens";
@@ -27,6 +27,10 @@ pub(crate) struct Identity {
     /// The network, the role and the key, as they appear in errors.
     fields: [String; 3],
     role: Role,
+}
+
+fn remove_format_suffix(network: &str) -> &str {
+    network.trim_end_matches(FORMAT_SUFFIX).trim_end_matches(PREVIOUS_FORMAT_SUFFIX)
 }
 
 impl Identity {
@@ -68,8 +72,7 @@ impl Identity {
             (expected != actual).then(|| format!("belongs to another {owner}: expected {expected}, actual {actual}"))
         };
         if let Some([network, role, key]) = self.read_manifest()? {
-            let network = network.trim_end_matches(FORMAT_SUFFIX).trim_end_matches(PREVIOUS_FORMAT_SUFFIX);
-            let actual = [network.to_owned(), role, key];
+            let actual = [remove_format_suffix(&network).to_owned(), role, key];
             let mut fields = ["genesis", "role", "node key"].into_iter().zip(self.fields.iter().zip(&actual));
             return Ok(fields.find_map(|(owner, (expected, actual))| describe(owner, expected, actual)));
         }
@@ -78,7 +81,7 @@ impl Identity {
             return Ok(self.has_data()?.then_some(mismatch));
         };
         let actual = String::from_utf8_lossy(&text).escape_default().to_string();
-        if let Some(mismatch) = describe("genesis", &self.fields[0], &actual) {
+        if let Some(mismatch) = describe("genesis", &self.fields[0], remove_format_suffix(&actual)) {
             return Ok(Some(format!("{mismatch} in the file `{IDENTITY_FILE}`")));
         }
         let is_validator = self.directory.contains_entry(LOG_DIRECTORY)?;
@@ -101,8 +104,8 @@ impl Identity {
             if self.read_manifest()?.as_ref() != Some(&manifest) {
                 self.directory.write_manifest(IDENTITY_MANIFEST, &manifest)?;
             }
-            if self.directory.read_replaceable_file(IDENTITY_FILE)?.as_deref() != Some(self.fields[0].as_bytes()) {
-                self.directory.write_file(IDENTITY_FILE, self.fields[0].as_bytes())?;
+            if self.directory.read_replaceable_file(IDENTITY_FILE)?.as_deref() != Some(manifest[0].as_bytes()) {
+                self.directory.write_file(IDENTITY_FILE, manifest[0].as_bytes())?;
             }
             Ok(())
         };
@@ -133,26 +136,27 @@ mod tests {
 
     #[test]
     fn earlier_releases_refuse_a_directory_once_this_one_has_checked_it() {
-        for suffix in ["", PREVIOUS_FORMAT_SUFFIX] {
-            Simulation::run(1, async |simulation| {
-                let (keys, runtime) = (TestNetwork::new(1), simulation.start_process("node"));
+        Simulation::run(1, async |simulation| {
+            let keys = TestNetwork::new(1);
+            for (host, suffix) in [("8b6a3d3", ""), ("639ee01", PREVIOUS_FORMAT_SUFFIX)] {
+                let runtime = simulation.start_process(host);
                 let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.validators[0].clone()));
-                let (directory, name) =
+                let (directory, text) =
                     (runtime.open_data_directory().unwrap(), format!("network {}", network.network_id()));
-                let previous = [format!("{name}{suffix}"), "base".into(), network.node_id().to_string()];
+                let previous = [format!("{text}{suffix}"), "base".into(), network.node_id().to_string()];
                 directory.write_manifest(IDENTITY_MANIFEST, &previous).unwrap();
+                directory.write_file(IDENTITY_FILE, text.as_bytes()).unwrap();
                 runtime.open_store().unwrap();
                 for _ in 0..2 {
                     let identity = Identity::check_directory(&network, Role::Base).unwrap();
                     identity.claim_before_start().unwrap();
-                    // Those releases accept only `name`, with or without their own suffix.
-                    assert_ne!(
-                        identity.read_manifest().unwrap().unwrap()[0].trim_end_matches(PREVIOUS_FORMAT_SUFFIX),
-                        name
-                    );
+                    // Those releases accept only `text`, with or without the previous suffix. 6a83835 reads only the file.
+                    let [actual, ..] = identity.read_manifest().unwrap().unwrap();
+                    assert_ne!(actual.trim_end_matches(PREVIOUS_FORMAT_SUFFIX), text);
+                    assert_ne!(directory.read_file(IDENTITY_FILE).unwrap().unwrap(), text.as_bytes());
                 }
-            });
-        }
+            }
+        });
     }
 
     #[test]
