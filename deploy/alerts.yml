@@ -99,7 +99,6 @@ groups:
           (interlane_storage_write_errors_total unless interlane_storage_write_errors_total == interlane_storage_write_errors_total offset 5m)
           or (interlane_base_archive_errors_total unless interlane_base_archive_errors_total == interlane_base_archive_errors_total offset 5m)
           or (interlane_rollup_checkpoint_failures_total unless interlane_rollup_checkpoint_failures_total == interlane_rollup_checkpoint_failures_total offset 5m)
-          or (interlane_state_scratch_write_failures_total unless interlane_state_scratch_write_failures_total == interlane_state_scratch_write_failures_total offset 5m)
           or (interlane_resource_errors_total unless interlane_resource_errors_total == interlane_resource_errors_total offset 5m)
         labels: { severity: critical }
         annotations:

@@ -96,7 +96,7 @@ pub struct Schedule {
     pub snapshot_interval_ms: Option<u64>,
     /// A low value makes restarted rollup nodes load snapshots.
     pub max_replay_ms: Option<u64>,
-    /// Zero makes rollup nodes keep their states in the scratch file.
+    /// Zero makes rollup nodes read their states from the disk.
     pub state_memory_bytes: usize,
     /// Each fault with its active period, in milliseconds from the start of the load.
     pub faults: Vec<(Range<u64>, Fault)>,

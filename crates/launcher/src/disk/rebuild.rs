@@ -10,6 +10,7 @@ use std::path::Path;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_consensus::{LOG_DIRECTORY, set_log_aside};
+use interlane_rollup::STATE_DIRECTORY;
 use interlane_rpc_types::Role;
 use interlane_runtime::{Damage, Directory, STORE_DIRECTORY};
 use tracing::warn;
@@ -25,7 +26,7 @@ const REBUILT_LOG_FILE: &str = "rebuilt-log";
 /// Damage that returns this often before a rebuild finishes comes from a broken disk.
 const MAX_ATTEMPT_COUNT: u32 = 3;
 /// The store, and the files that are useless without it. Batches are not among them: their index is derived from them.
-const STORE_ENTRIES: [&str; 3] = [STORE_DIRECTORY, "base", "history"];
+const STORE_ENTRIES: [&str; 4] = [STORE_DIRECTORY, "base", "history", STATE_DIRECTORY];
 
 /// How far a node has come in replacing damaged data.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -61,7 +62,7 @@ impl RebuildPlan {
         // The log replaces damaged entries itself, and recovers from the loss of any one of its other files.
         if entry == LOG_DIRECTORY && !file_name.is_empty() {
             entries = vec![format!("{entry}/{file_name}")];
-        } else if entry != LOG_DIRECTORY && !entries.contains(&entry) {
+        } else if entry == STATE_DIRECTORY || (entry != LOG_DIRECTORY && !entries.contains(&entry)) {
             entries = vec![entry];
         } else if entry == LOG_DIRECTORY || replaces_log_with_store {
             entries.push(LOG_DIRECTORY.into());
@@ -136,8 +137,8 @@ pub(crate) fn prepare_data_directory(data_directory: &Directory, role: Role) -> 
 
 /// The store is created before the directories that it indexes, and the log's directory before the base archive.
 fn report_missing_entries(data_directory: &Directory, role: Role) -> io::Result<()> {
-    let [store, base, history] = STORE_ENTRIES;
-    for (required, dependent) in [(store, base), (store, history), (LOG_DIRECTORY, base)] {
+    let [store, base, history, state] = STORE_ENTRIES;
+    for (required, dependent) in [(store, base), (store, history), (store, state), (LOG_DIRECTORY, base)] {
         if data_directory.contains_entry(dependent)? && !data_directory.contains_entry(required)? {
             data_directory.report_damage(required, format!("the directory is missing, although `{dependent}` exists"));
         }

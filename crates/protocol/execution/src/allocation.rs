@@ -1,14 +1,15 @@
 //! The allocation file: a chain's accounts at block 0.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
 use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_merkle::{MemoryBudget, StateTrie, compare_state_keys};
+use interlane_merkle::{StateTrie, compare_state_keys};
 use interlane_primitives::codec::{self, DecodeError};
-use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainGenesis, Hash, Hashable};
+use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainGenesis, ChainSpec, Hash, Hashable};
 use rayon::prelude::*;
 
+use crate::GenesisError;
 use crate::layout::{Account, derive_account_key, derive_balance_key, derive_code_hash_key, derive_storage_key};
 
 /// Version of the allocation file.
@@ -100,13 +101,12 @@ impl Allocation {
 
     /// Checks the allocation, and returns what the network's genesis says of it.
     pub fn compute_genesis(&self) -> Result<ChainGenesis, AllocationError> {
-        self.build_trie(None).map(|(genesis, _)| genesis)
+        let entries = self.list_entries()?;
+        Ok(entries.describe_genesis(StateTrie::default().load_entries(entries.iter()).root()))
     }
 
-    pub(crate) fn build_trie(
-        &self,
-        budget: Option<Arc<MemoryBudget>>,
-    ) -> Result<(ChainGenesis, StateTrie), AllocationError> {
+    /// Checks the allocation, and derives its entries on the current rayon pool.
+    pub fn list_entries(&self) -> Result<GenesisEntries, AllocationError> {
         self.validate_groups()?;
         let supplies = self.sum_supplies()?;
         let (mut keys, mut values) =
@@ -114,10 +114,13 @@ impl Allocation {
         for group in &self.groups {
             group.append_entries(&mut keys, &mut values);
         }
-        keys.par_sort_unstable_by(|left, right| compare_state_keys(&left.0, &right.0).then(left.1.cmp(&right.1)));
-        let entries = keys.into_iter().map(|(key, value_index)| (key, values[value_index as usize]));
-        let trie = StateTrie::new(budget).load_entries(entries);
-        Ok((ChainGenesis { allocation_hash: self.compute_hash(), state_root: trie.root(), supplies }, trie))
+        // Of two values for one storage slot, the later one counts.
+        keys.par_sort_unstable_by(|left, right| compare_state_keys(&left.0, &right.0).then(right.1.cmp(&left.1)));
+        keys.dedup_by_key(|&mut (key, _)| key);
+        keys.retain(|&(_, value_index)| !values[value_index as usize].is_zero());
+        let codes = self.groups.iter().filter(|group| !group.code.is_empty());
+        let codes = codes.map(|group| (keccak256(&group.code), group.code.clone())).collect();
+        Ok(GenesisEntries { keys, values, codes, allocation_hash: self.compute_hash(), supplies })
     }
 
     fn validate_groups(&self) -> Result<(), AllocationError> {
@@ -146,6 +149,56 @@ impl Allocation {
             }
         }
         Ok(supplies)
+    }
+}
+
+/// The trie entries and the code of an allocation. An entry takes 36 bytes.
+pub struct GenesisEntries {
+    /// Strictly ascending, each with the index of its nonzero value.
+    keys: Vec<(Hash, u32)>,
+    values: Vec<Hash>,
+    codes: BTreeMap<Hash, Bytes>,
+    allocation_hash: Hash,
+    supplies: Vec<Amount>,
+}
+
+impl GenesisEntries {
+    /// Returns the keys and their nonzero values, in ascending order.
+    pub fn iter(&self) -> impl Iterator<Item = (Hash, Hash)> {
+        (0..).map_while(|index| self.get_entry(index))
+    }
+
+    /// Returns the element of [`Self::iter`] at `index`.
+    pub fn get_entry(&self, index: usize) -> Option<(Hash, Hash)> {
+        self.keys.get(index).map(|&(key, value_index)| (key, self.values[value_index as usize]))
+    }
+
+    /// Returns the number of keys below `key`.
+    pub fn count_lower_keys(&self, key: &Hash) -> usize {
+        self.keys.partition_point(|(other, _)| other < key)
+    }
+
+    /// Returns the contracts' code by hash.
+    pub fn codes(&self) -> &BTreeMap<Hash, Bytes> {
+        &self.codes
+    }
+
+    /// Checks the allocation, and the `state_root` of its entries, against the genesis of `spec`.
+    pub fn check_genesis(&self, spec: &ChainSpec, state_root: Hash) -> Result<(), GenesisError> {
+        let (expected, actual) = (&spec.genesis, self.describe_genesis(state_root));
+        let get_supply = |genesis: &ChainGenesis, index| genesis.supplies.get(index).copied().unwrap_or(0);
+        let mut asset_indexes = 0..actual.supplies.len().max(expected.supplies.len());
+        if (actual.allocation_hash, actual.state_root) != (expected.allocation_hash, expected.state_root)
+            || asset_indexes.any(|index| get_supply(&actual, index) != get_supply(expected, index))
+        {
+            let (expected, actual) = (expected.clone().into(), actual.into());
+            return Err(GenesisError::WrongAllocation { chain: spec.id, expected, actual });
+        }
+        Ok(())
+    }
+
+    fn describe_genesis(&self, state_root: Hash) -> ChainGenesis {
+        ChainGenesis { allocation_hash: self.allocation_hash, state_root, supplies: self.supplies.clone() }
     }
 }
 

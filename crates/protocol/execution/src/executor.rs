@@ -12,6 +12,7 @@ use revm::context::result::EVMError;
 use crate::evm::Machine;
 use crate::gas::LOAD_GAS_PER_BYTE;
 use crate::ledger::validate_ledger_recipient;
+use crate::lookahead::Lookahead;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::registry_view::RegistryPrefix;
 use crate::state::StateVersion;
@@ -58,25 +59,29 @@ impl ChainState {
         base: &dyn BaseView,
     ) -> Result<ExecutedBlock, ExecutionError> {
         let mut executor = BlockExecutor::new(self, input, base)?;
-        match &input.content {
+        let forced_batch;
+        let batches = match &input.content {
             InputContent::Batches(infos) if infos.len() != batches.len() => {
                 return Err(ExecutionError::BatchCount { expected: infos.len(), actual: batches.len() });
             }
             InputContent::Batches(infos) => {
-                let item_count = MAX_RESERVED_ITEMS.min(batches.iter().map(|batch| batch.items.len()).sum());
-                executor.receipts.reserve(item_count + item_count / 8);
-                executor.machine.reserve_items(item_count);
-                for (info, batch) in infos.iter().zip(batches) {
-                    executor.execute_batch(batch, info.usage.gas)?;
-                }
+                Vec::from_iter(batches.iter().zip(infos).map(|(batch, info)| (&**batch, info.usage.gas)))
             }
             InputContent::Forced(forced) => {
-                let batch = prepare_items(self.channels().network_id(), self.header().chain, &forced.items);
-                executor.execute_batch(&batch, forced.gas)?;
+                forced_batch = prepare_items(self.channels().network_id(), self.header().chain, &forced.items);
+                vec![(&forced_batch, forced.gas)]
             }
-        }
+        };
+        executor.execute_batches(&batches)?;
         executor.finish_block()
     }
+}
+
+/// An item, with the gas that its batch has declared for it and the later items.
+#[derive(Clone, Copy)]
+pub(crate) struct BlockItem<'a> {
+    pub item: &'a PreparedItem,
+    remaining_gas: u64,
 }
 
 pub(crate) struct BlockExecutor<'a> {
@@ -99,7 +104,7 @@ pub(crate) struct BlockExecutor<'a> {
 }
 
 impl<'a> BlockExecutor<'a> {
-    fn new(parent: &'a ChainState, input: &'a BlockInput, base: &'a dyn BaseView) -> Result<Self, ExecutionError> {
+    pub fn new(parent: &'a ChainState, input: &'a BlockInput, base: &'a dyn BaseView) -> Result<Self, ExecutionError> {
         let expected = parent.header().input_hash;
         if input.parent_hash != expected || input.number != parent.header().number + 1 {
             return Err(ExecutionError::WrongParent { number: input.number, expected, actual: input.parent_hash });
@@ -141,27 +146,42 @@ impl<'a> BlockExecutor<'a> {
         })
     }
 
-    fn execute_batch(&mut self, batch: &PreparedBatch, mut remaining_gas: u64) -> Result<(), ExecutionError> {
-        // Older rules cannot decode the batch, and so take it as empty.
-        if batch.rules_version > self.machine.gateway().registry.rules_version {
-            return Ok(());
+    /// Executes each batch within its declared gas.
+    fn execute_batches(&mut self, batches: &[(&PreparedBatch, u64)]) -> Result<(), ExecutionError> {
+        let mut items = Vec::with_capacity(batches.iter().map(|(batch, _)| batch.items.len()).sum());
+        for &(batch, mut remaining_gas) in batches {
+            // Older rules cannot decode the batch, and so take it as empty.
+            if batch.rules_version > self.machine.gateway().registry.rules_version {
+                continue;
+            }
+            for item in &batch.items {
+                items.push(BlockItem { item, remaining_gas });
+                remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
+            }
         }
-        for (index, item) in batch.items.iter().enumerate() {
+        let item_count = MAX_RESERVED_ITEMS.min(items.len());
+        self.receipts.reserve(item_count + item_count / 8);
+        self.machine.reserve_items(item_count);
+        let mut lookahead = Lookahead::new(self.parent);
+        for (index, &item) in items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
                 self.hash_new_receipts();
-                self.machine.prefetch_entries(&batch.items[index..batch.items.len().min(index + PREFETCH_ITEM_COUNT)]);
+                self.machine.prefetch_entries(&items[index..items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
-            let available_gas = if self.has_release_capacity() { remaining_gas } else { 0 };
-            remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
-            match item {
-                PreparedItem::Transaction(transaction) => {
-                    self.execute_transaction(transaction.clone(), available_gas)?
-                }
-                PreparedItem::Delivery(delivery) => self.execute_delivery(delivery, available_gas)?,
-                PreparedItem::Invalid => {}
-            }
+            lookahead.prepare_item(self, &items, index);
+            self.execute_item(item)?;
         }
+        lookahead.finish(self);
         Ok(())
+    }
+
+    pub fn execute_item(&mut self, BlockItem { item, remaining_gas }: BlockItem) -> Result<(), ExecutionError> {
+        let available_gas = if self.has_release_capacity() { remaining_gas } else { 0 };
+        match item {
+            PreparedItem::Transaction(transaction) => self.execute_transaction(transaction.clone(), available_gas),
+            PreparedItem::Delivery(delivery) => self.execute_delivery(delivery, available_gas),
+            PreparedItem::Invalid => Ok(()),
+        }
     }
 
     /// Runs during the block, while the receipts are in the CPU's cache.

@@ -33,13 +33,25 @@ impl LayeredTrie {
     }
 
     pub fn get(&self, key: &Hash) -> Hash {
-        if let Some(value) = self.past_layer().and_then(|layer| layer.values.find_value(key)) {
-            return value;
-        }
-        let (trie, layers) = self.split_unhashed();
-        layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().unwrap_or_else(|| trie.get(key))
+        self.find_in_layers(key).unwrap_or_else(|trie| trie.get(key))
     }
 
+    /// Like [`Self::get`], or `None` if the trie would read the disk.
+    pub fn get_cached(&self, key: &Hash) -> Option<Hash> {
+        self.find_in_layers(key).map_or_else(|trie| trie.get_cached(key), Some)
+    }
+
+    /// Returns the value that a layer gives `key`, or else the trie that has it.
+    #[inline]
+    fn find_in_layers(&self, key: &Hash) -> Result<Hash, &StateTrie> {
+        if let Some(value) = self.past_layer().and_then(|layer| layer.values.find_value(key)) {
+            return Ok(value);
+        }
+        let (trie, layers) = self.split_unhashed();
+        layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().ok_or(trie)
+    }
+
+    /// Reads those of `keys` that are on the disk concurrently, and loads the others into the CPU's cache.
     pub fn prefetch(&self, keys: &[Hash]) {
         let (trie, layers) = self.split_unhashed();
         trie.prefetch(keys);

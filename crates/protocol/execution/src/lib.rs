@@ -7,7 +7,7 @@
 //! 3. [`ChainState::compute_report`] hashes the state trie and returns the commitment.
 //!
 //! A [`ChainState`] is immutable and cheap to clone. To roll back, continue from an older one; to finalize, drop the
-//! older ones. Nothing here reads a clock or, apart from a state above its memory budget, performs I/O.
+//! older ones. Nothing here reads a clock or, apart from the reads of a stored trie or code store, performs I/O.
 
 pub mod abi;
 mod allocation;
@@ -28,6 +28,8 @@ mod incoming_fee;
 mod layered_trie;
 mod layout;
 mod ledger;
+mod lookahead;
+mod origin;
 mod past_state;
 mod prefetch;
 mod prepare;
@@ -42,6 +44,7 @@ mod wallet;
 pub use allocation::*;
 pub use block::*;
 pub use call::*;
+pub use code_store::{AnalyzedCode, CodeStore};
 pub use create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 pub use error::*;
 pub use executor::{BaseView, ExecutedBlock};
@@ -49,6 +52,7 @@ pub use forced::*;
 pub use layered_trie::MAX_UNHASHED_BLOCKS;
 pub use layout::{Account, decode_balance, derive_account_key, derive_balance_key, derive_storage_key};
 pub use past_state::{OverwrittenValues, PastValues};
+pub use origin::ChainOrigin;
 pub use prepare::*;
 pub use proof::*;
 pub use snapshot::*;

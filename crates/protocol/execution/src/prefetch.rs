@@ -1,4 +1,4 @@
-//! Guesses the trie keys that items will read, so that their cache misses can overlap. A wrong guess only costs time.
+//! Guesses the trie keys that items will read, so that their cache misses and disk reads can overlap. A wrong guess only costs time.
 
 use std::collections::hash_map::Entry;
 
@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use interlane_primitives::{Address, AssetIndex, GATEWAY_ADDRESS, Hash, Message, QueueEntries, prefetch_memory};
 
 use crate::abi::IERC20::transferCall;
+use crate::executor::BlockItem;
 use crate::layout::derive_code_hash_key;
 use crate::registry_view::RegistryView;
 use crate::{PreparedItem, Transaction, derive_balance_key};
@@ -29,8 +30,8 @@ impl KeyPredictor {
     }
 
     /// Returns the likely keys of `items`.
-    pub fn predict_keys(&mut self, items: &[PreparedItem], registry: &RegistryView) -> &[Hash] {
-        let transactions = items.iter().filter_map(|item| match item {
+    pub fn predict_keys(&mut self, items: &[BlockItem], registry: &RegistryView) -> &[Hash] {
+        let transactions = items.iter().filter_map(|item| match item.item {
             PreparedItem::Transaction(transaction) => Some(&**transaction),
             _ => None,
         });
@@ -41,7 +42,7 @@ impl KeyPredictor {
         self.new_keys.clear();
         self.new_keys.reserve(3 * items.len());
         for item in items {
-            match item {
+            match item.item {
                 PreparedItem::Transaction(transaction) => self.add_transaction(transaction, registry),
                 PreparedItem::Delivery(proven) => {
                     let QueueEntries::Messages(messages) = &proven.delivery().entries else { continue };

@@ -1,4 +1,4 @@
-//! The stored form of a state: the entries that differ from the genesis, and one small checkpoint.
+//! The form of a state in a snapshot: the entries that differ from the genesis, and one small checkpoint.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use interlane_channel::{Channel, Channels};
+use interlane_merkle::StateTrie;
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
 use revm::primitives::eip170::MAX_CODE_SIZE;
@@ -14,7 +15,7 @@ use revm::primitives::eip170::MAX_CODE_SIZE;
 use crate::flows::{Flows, Releases};
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{KeyKind, decode_balance, find_balance_asset};
-use crate::state::{ChainContext, StateVersion};
+use crate::state::StateVersion;
 use crate::{BlockHeader, ChainState, RestoreError};
 
 /// Version of the checkpoint and of the entries that go with it.
@@ -23,7 +24,7 @@ pub const CHECKPOINT_VERSION: u8 = 3;
 const OLDEST_CHECKPOINT_VERSION: u8 = 2;
 
 /// The key of a bytecode entry: the code's hash and a zero byte.
-type CodeKey = [u8; 33];
+pub type CodeKey = [u8; 33];
 /// The key of a channel's entry: the peer's big-endian index. Every other key is a trie key.
 type ChannelKey = [u8; 2];
 
@@ -38,12 +39,21 @@ pub struct StateChanges {
 }
 
 impl StateChanges {
-    /// Returns keys and values in no fixed order. A store keeps the last value of each key, and deletes none: a
+    /// Returns keys and values in no fixed order. A snapshot keeps the last value of each key, and deletes none: a
     /// zero value overrides the genesis.
     pub fn iter_entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
         let values = self.values.iter().map(|(key, value)| (&key[..], &value[..]));
-        let channels = self.channels.iter().map(|(key, channel)| (&key[..], &channel[..]));
-        values.chain(channels).chain(self.codes.iter().map(|(key, code)| (&key[..], &code[..])))
+        values.chain(self.iter_channel_entries()).chain(self.codes.iter().map(|(key, code)| (&key[..], &code[..])))
+    }
+
+    /// Returns those of [`Self::iter_entries`] that are channels.
+    pub fn iter_channel_entries(&self) -> impl Iterator<Item = (&[u8], &[u8])> {
+        self.channels.iter().map(|(key, channel)| (&key[..], &channel[..]))
+    }
+
+    /// Returns the number of changed trie keys.
+    pub fn count_changed_keys(&self) -> usize {
+        self.values.len()
     }
 
     /// Returns each changed balance as its asset, its amount in `parent` and its new amount, in no fixed order.
@@ -54,23 +64,74 @@ impl StateChanges {
     }
 
     pub(crate) fn insert_changed_channels(&mut self, parent: &Channels, channels: &Channels) {
-        let encode_channel =
-            |index: ChainIndex| Some((index.0.to_be_bytes(), codec::encode(channels.get_channel(index)?)));
-        self.channels
-            .extend(channels.list_changed_records(parent).into_iter().filter_map(|(index, _)| encode_channel(index)));
+        let encode_channel = |(index, _)| Some(encode_channel_entry(index, channels.get_channel(index)?));
+        self.channels.extend(channels.list_changed_records(parent).into_iter().filter_map(encode_channel));
     }
 
     pub(crate) fn insert_code(&mut self, hash: Hash, code: Bytes) {
-        let mut key = [0; 33];
-        key[..32].copy_from_slice(hash.as_slice());
-        self.codes.push((key, code));
+        self.codes.push((build_code_key(&hash), code));
     }
+}
+
+/// Returns the key of the entry that holds the code with `hash`.
+pub fn build_code_key(hash: &Hash) -> CodeKey {
+    std::array::from_fn(|index| hash.get(index).copied().unwrap_or(0))
+}
+
+fn encode_channel_entry(index: ChainIndex, channel: &Channel) -> (ChannelKey, Vec<u8>) {
+    (index.0.to_be_bytes(), codec::encode(channel))
 }
 
 /// Returns the peer's index and the channel in an entry of [`StateChanges::iter_entries`], if the entry is a channel's.
 pub fn decode_channel_entry(key: &[u8], value: &[u8]) -> Option<Result<(ChainIndex, Channel), DecodeError>> {
     let index = ChainIndex(u16::from_be_bytes(ChannelKey::try_from(key).ok()?));
     Some(codec::decode(value).map(|channel| (index, channel)))
+}
+
+/// Separates a stream of untrusted entries into those of the trie, the channels and the code.
+#[derive(Default)]
+pub struct EntryDecoder {
+    channels: Vec<(ChainIndex, Channel)>,
+    /// The hashes that the trie entries name.
+    used_code_hashes: BTreeSet<Hash>,
+    present_code_hashes: BTreeSet<Hash>,
+}
+
+/// What an [`EntryDecoder`] has found beside the trie entries.
+pub struct DecodedEntries {
+    pub channels: Vec<(ChainIndex, Channel)>,
+    /// The hashes of the code entries that a trie entry names.
+    pub code_hashes: BTreeSet<Hash>,
+}
+
+impl EntryDecoder {
+    /// Checks an entry, and returns it if it belongs to the trie.
+    pub fn decode_entry(&mut self, key: &[u8], value: &[u8]) -> Result<Option<(Hash, Hash)>, RestoreError> {
+        if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
+            self.used_code_hashes.extend(KeyKind::CodeHash.matches(&key).then_some(value));
+            return Ok(Some((key, value)));
+        } else if let Some(channel) = decode_channel_entry(key, value) {
+            self.channels.push(channel?);
+        } else if key.len() == size_of::<CodeKey>()
+            && value.len() <= MAX_CODE_SIZE
+            && let hash = keccak256(value)
+            && key == build_code_key(&hash)
+        {
+            self.present_code_hashes.insert(hash);
+        } else {
+            return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
+        }
+        Ok(None)
+    }
+
+    /// Checks that each code hash of the trie entries has an entry or, by `is_allocated`, is in the genesis.
+    pub fn finish(self, is_allocated: impl Fn(&Hash) -> bool) -> Result<DecodedEntries, RestoreError> {
+        let Self { channels, used_code_hashes, present_code_hashes } = self;
+        if let Some(&hash) = used_code_hashes.difference(&present_code_hashes).find(|hash| !is_allocated(hash)) {
+            return Err(RestoreError::MissingCode(hash));
+        }
+        Ok(DecodedEntries { channels, code_hashes: &used_code_hashes & &present_code_hashes })
+    }
 }
 
 /// Everything outside the entries. A commitment binds each field.
@@ -104,55 +165,55 @@ impl ChainState {
         codec::encode_versioned(CHECKPOINT_VERSION, &checkpoint)
     }
 
-    /// Rebuilds a later state from this genesis state, the entries of all blocks up to it, and its checkpoint.
+    /// Returns the entries of all channels, in ascending order.
+    pub fn iter_channel_entries(&self) -> impl Iterator<Item = (impl AsRef<[u8]> + use<>, Vec<u8>)> {
+        self.0.channels.iter_channels().map(|(index, channel)| encode_channel_entry(index, channel))
+    }
+
+    /// Builds a later state in memory from this one, the entries of all blocks in between, and its checkpoint.
     ///
     /// The input may be untrusted: the result is right if its [`Self::compute_report`] equals a finalized commitment.
-    /// A clone of `self` keeps the memory of the replaced trie nodes from being reused.
+    /// The entries must hold the code of each contract that they create.
     pub fn restore(
-        self,
+        &self,
         entries: impl IntoIterator<Item = (impl AsRef<[u8]>, impl AsRef<[u8]>)>,
         checkpoint: &[u8],
     ) -> Result<Self, RestoreError> {
+        let (mut decoder, mut trie_entries) = (EntryDecoder::default(), Vec::new());
+        decoder.channels.extend(self.0.channels.iter_channels().map(|(index, channel)| (index, channel.clone())));
+        for (key, value) in entries {
+            let (key, value) = (key.as_ref(), value.as_ref());
+            trie_entries.extend(decoder.decode_entry(key, value)?);
+            if key.len() == size_of::<CodeKey>() {
+                self.0.context.codes.insert(Hash::from_slice(&key[..32]), Bytes::copy_from_slice(value));
+            }
+        }
+        let channels = decoder.finish(|_| false)?.channels;
+        self.0.restore(self.compute_trie().update(trie_entries), channels, checkpoint)
+    }
+}
+
+impl StateVersion {
+    /// Returns the state of this one's chain that has `trie`, `channels` and `checkpoint`.
+    pub(crate) fn restore(
+        &self,
+        trie: StateTrie,
+        channels: Vec<(ChainIndex, Channel)>,
+        checkpoint: &[u8],
+    ) -> Result<ChainState, RestoreError> {
         let Checkpoint { header, old_totals, releases } = Checkpoint::decode(checkpoint)?;
-        let genesis = Arc::unwrap_or_clone(self.0);
-        if header.chain != genesis.header.chain {
-            return Err(RestoreError::WrongChain { expected: genesis.header.chain, actual: header.chain });
+        if header.chain != self.header.chain {
+            return Err(RestoreError::WrongChain { expected: self.header.chain, actual: header.chain });
         }
         // The hash of block 0 does not cover its header.
-        let header = if header.number == 0 { genesis.header } else { header };
-        // Code that another descendant of the genesis has deployed must not hide a missing entry.
-        let context = ChainContext { codes: genesis.context.codes.without_deployed_codes(), ..*genesis.context };
-        let mut code_hashes = BTreeSet::new();
-        let mut channels: Vec<_> =
-            genesis.channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect();
-        let trie_entries = entries.into_iter().map(|(key, value)| {
-            let (key, value) = (key.as_ref(), value.as_ref());
-            if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
-                code_hashes.extend(KeyKind::CodeHash.matches(&key).then_some(value));
-                return Ok(Some((key, value)));
-            } else if let Some(channel) = decode_channel_entry(key, value) {
-                channels.push(channel?);
-            } else if key.len() == size_of::<CodeKey>() && value.len() <= MAX_CODE_SIZE && keccak256(value) == key[..32]
-            {
-                context.codes.insert(Hash::from_slice(&key[..32]), Bytes::copy_from_slice(value));
-            } else {
-                return Err(RestoreError::MalformedEntry { key_length: key.len(), value_length: value.len() });
-            }
-            Ok(None)
-        });
-        let trie = genesis.trie.compute_trie().clone();
-        drop(genesis.trie);
-        let trie = itertools::process_results(trie_entries, |entries| trie.load_entries(entries.flatten()))?;
-        if let Some(hash) = code_hashes.into_iter().find(|hash| !context.codes.contains(hash)) {
-            return Err(RestoreError::MissingCode(hash));
-        }
-        Ok(Self(Arc::new(StateVersion {
-            context: Arc::new(context),
-            registry: genesis.registry,
+        let header = if header.number == 0 { self.header } else { header };
+        Ok(ChainState(Arc::new(Self {
+            context: self.context.clone(),
+            registry: self.registry.clone(),
             header,
             block_hash: header.compute_hash(),
             trie: LayeredTrie::new(trie),
-            channels: Channels::restore(genesis.channels.network_id(), header.chain, channels)?,
+            channels: Channels::restore(self.channels.network_id(), header.chain, channels)?,
             flows: Flows { old_totals, releases },
         })))
     }

@@ -2,28 +2,31 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use alloy_primitives::U256;
 use interlane_channel::Channels;
-use interlane_merkle::{MemoryBudget, StateProof};
+use interlane_merkle::{StateProof, StateTrie};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, Bytes, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, DrainTime,
-    Hash, Height, LOWEST_BASE_FEE, NetworkId, Registry, find_fee_parameters,
+    Address, Amount, AssetIndex, Bytes, ChainId, ChainIndex, Commitment, CommitmentReport, Hash, Height, NetworkId,
+    Registry,
 };
 
-use crate::code_store::CodeStore;
+use crate::code_store::MemoryCodeStore;
 use crate::emulation::get_precompile_code;
 use crate::flows::Flows;
 use crate::layered_trie::LayeredTrie;
 use crate::layout::{self, Account};
 use crate::registry_view::{RegistryPrefix, RegistryView};
-use crate::{Allocation, BlockFees, BlockHeader, GenesisError};
+use crate::{Allocation, BlockHeader, ChainOrigin, CodeStore, GenesisError};
 
 /// What all states of one chain share.
 pub(crate) struct ChainContext {
     pub index: ChainIndex,
     pub fee_account: Address,
-    pub codes: CodeStore,
+    pub codes: Arc<dyn CodeStore>,
+    /// Whether the contract calls of the last executed block have needed the disk. It affects no result.
+    pub has_disk_reads: AtomicBool,
 }
 
 /// A chain's state after one block. It is immutable, cheap to clone and valid for as long as it is held.
@@ -42,57 +45,19 @@ pub(crate) struct StateVersion {
 }
 
 impl ChainState {
-    /// Builds block 0 of `chain`, and checks `allocation` against the chain's entry in `registry`.
+    /// Builds block 0 of `chain` in memory, and checks `allocation` against the chain's entry in `registry`.
     pub fn from_genesis(
         network_id: NetworkId,
         registry: &Registry,
         chain: ChainId,
         allocation: &Allocation,
     ) -> Result<Self, GenesisError> {
-        Self::from_genesis_with_budget(network_id, registry, chain, allocation, None)
-    }
-
-    /// Like [`Self::from_genesis`]. With a `budget`, this state and all later ones keep the excess in its scratch file.
-    pub fn from_genesis_with_budget(
-        network_id: NetworkId,
-        registry: &Registry,
-        chain: ChainId,
-        allocation: &Allocation,
-        budget: Option<Arc<MemoryBudget>>,
-    ) -> Result<Self, GenesisError> {
         let (index, spec) = registry.find_chain(chain).ok_or(GenesisError::UnknownChain(chain))?;
-        let (actual, trie) = allocation.build_trie(budget.clone())?;
-        let expected = &spec.genesis;
-        let mut asset_indexes = 0..actual.supplies.len().max(expected.supplies.len());
-        if (actual.allocation_hash, actual.state_root) != (expected.allocation_hash, expected.state_root)
-            || asset_indexes
-                .any(|index| actual.supplies.get(index).unwrap_or(&0) != expected.supplies.get(index).unwrap_or(&0))
-        {
-            return Err(GenesisError::WrongAllocation {
-                chain,
-                expected: expected.clone().into(),
-                actual: actual.into(),
-            });
-        }
-        let codes = allocation.groups.iter().map(|group| group.code.clone()).filter(|code| !code.is_empty());
-        let context = ChainContext { index, fee_account: spec.fee_account, codes: CodeStore::new(codes, budget) };
-        let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
-        // Wallets take their fee cap from the newest block, which is this one until the chain is used.
-        let base_fee = find_fee_parameters(registry.rules.get_fee_changes_at(0), Some(chain)).min_base_fee;
-        let fees = (base_fee > LOWEST_BASE_FEE).then_some(BlockFees { base_fee, drain_time: DrainTime::default() });
-        Ok(Self(Arc::new(StateVersion {
-            context: Arc::new(context),
-            registry: Arc::new(RegistryView::new(
-                registry,
-                index,
-                RegistryPrefix::from_registry(registry, Height::MAX),
-            )),
-            header: BlockHeader { chain, input_hash, fees, ..BlockHeader::default() },
-            block_hash: input_hash,
-            trie: LayeredTrie::new(trie),
-            channels: Channels::new(network_id, chain),
-            flows: Flows::default(),
-        })))
+        let (entries, codes) = (allocation.list_entries()?, MemoryCodeStore::default());
+        let trie = StateTrie::default().load_entries(entries.iter());
+        entries.check_genesis(spec, trie.root())?;
+        entries.codes().iter().for_each(|(&hash, code)| codes.insert(hash, code.clone()));
+        Ok(ChainOrigin::new(network_id, registry, index, Arc::new(codes)).create_genesis_state(trie))
     }
 
     /// Returns the header of the block that produced this state.
@@ -120,7 +85,8 @@ impl ChainState {
         Account::decode(&self.0.trie.get(&layout::derive_account_key(address)))
     }
 
-    /// Returns the account of each of `addresses`, faster than separate reads because their cache misses overlap.
+    /// Returns the account of each of `addresses`, faster than separate reads because their cache misses and disk reads
+    /// overlap.
     pub fn get_accounts(&self, addresses: impl Iterator<Item = Address>) -> Vec<Account> {
         let keys = Vec::from_iter(addresses.map(layout::derive_account_key));
         self.0.trie.prefetch(&keys);
@@ -152,7 +118,8 @@ impl ChainState {
             return code.original_bytes().0;
         }
         let hash = self.0.trie.get(&layout::derive_code_hash_key(address));
-        self.0.context.codes.get(&hash).map(|code| code.original_bytes().0).unwrap_or_default()
+        let code = if hash.is_zero() { None } else { self.0.context.codes.get(&hash) };
+        code.map(|code| code.0.original_bytes().0).unwrap_or_default()
     }
 
     /// Returns the value of a trie key, or zero.
@@ -169,6 +136,11 @@ impl ChainState {
     /// rayon pool.
     pub fn compute_state_root(&self) -> Hash {
         self.0.trie.compute_trie().root()
+    }
+
+    /// Returns the state's keys and values. It costs as much as [`Self::compute_state_root`].
+    pub fn compute_trie(&self) -> &StateTrie {
+        self.0.trie.compute_trie()
     }
 
     /// Returns the number of blocks whose changes [`Self::compute_state_root`] has yet to hash.

@@ -1,16 +1,12 @@
 //! The settings of a rollup node.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::Allocation;
-use interlane_primitives::{ChainId, ChainSpec, Genesis};
+use interlane_primitives::{ChainId, Genesis};
+use interlane_rollup_state::AllocationLoader;
 
 use crate::memory_limit::DEFAULT_STATE_MEMORY_BYTES;
-
-/// Returns the allocation of a chain. It may block on the disk, and its result is checked against the genesis.
-pub type AllocationLoader = Arc<dyn Fn(&ChainSpec) -> io::Result<Allocation> + Send + Sync>;
 
 /// The settings of a rollup node. Which chains it hosts, and in which role, follows from the registry.
 #[derive(Clone)]
@@ -25,7 +21,7 @@ pub struct Config {
     pub pool_capacity_bytes: usize,
     /// How long a transaction waits in the pool for a lower nonce, after its sender last advanced.
     pub gap_timeout: Duration,
-    /// Memory for the states of all chains together. What does not fit is kept in a scratch file.
+    /// Memory for the states of all chains together. They are on the disk, and this is their cache.
     pub state_memory_bytes: usize,
     /// How long a replaced state stays readable, unless `retention` is shorter.
     pub state_retention: Duration,

@@ -5,15 +5,16 @@ use std::time::Duration;
 
 use interlane_follower::BaseClient;
 use interlane_history::StateHistory;
-use interlane_merkle::MemoryBudget;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainSpec, NodeId, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainIndex, ChainSpec, NodeId, Parameters, Registry};
+use interlane_rollup_state::{ChainStore, NodeStore};
 use interlane_runtime::Runtime;
 use interlane_wire::sequencer::SequencerUpdate;
 use rand::seq::SliceRandom;
 use tokio::sync::{Notify, Semaphore, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
+use crate::checkpoints::Checkpoints;
 use crate::headers::FinalizedHeaders;
 use crate::{Config, StorageError};
 
@@ -31,8 +32,9 @@ pub(crate) struct NodeContext {
     pub base_client: BaseClient,
     pub base: BaseMonitor,
     pub headers: Arc<FinalizedHeaders>,
-    pub state_budget: Arc<MemoryBudget>,
     pub state_history: StateHistory,
+    pub states: Arc<NodeStore>,
+    pub checkpoints: Checkpoints,
     /// What the sequencers announce, for the replicas that follow this node.
     pub sequencer_updates: broadcast::Sender<(NodeId, Arc<SequencerUpdate>)>,
     /// Held while one page of older blocks is copied.
@@ -50,13 +52,19 @@ impl NodeContext {
             base: BaseMonitor::new(runtime.clone(), base_client.light_client(), network.has_upstream()),
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
-            state_budget: crate::state_memory::start_budget(runtime, config.state_memory_bytes)?,
             state_history: crate::past_states::open_state_history(runtime, &config)?,
+            states: Arc::new(NodeStore::open(runtime, config.state_memory_bytes)?),
+            checkpoints: Checkpoints::default(),
             sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
             copy_permits: Semaphore::new(MAX_BLOCK_COPIES),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
             config,
         })
+    }
+
+    pub fn create_chain_store(&self, registry: &Registry, index: ChainIndex) -> ChainStore {
+        let (network_id, load_allocation) = (self.network.network_id(), self.config.load_allocation.clone());
+        ChainStore::new(self.states.clone(), network_id, registry, index, load_allocation)
     }
 
     /// Returns the finalized registry.

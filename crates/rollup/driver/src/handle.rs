@@ -61,6 +61,11 @@ impl RollupHandle {
         &self.0.context.config.genesis
     }
 
+    /// Returns the memory that [`crate::Config::state_memory_bytes`] limits.
+    pub fn count_state_memory_bytes(&self) -> u64 {
+        self.0.context.states.count_memory_bytes()
+    }
+
     /// Returns the node's client of the base validators.
     pub fn base_client(&self) -> &BaseClient {
         &self.0.context.base_client

@@ -9,7 +9,7 @@
 //! 3. The `chain` tasks execute the inputs, roll back the blocks whose input was replaced, and hand a verifier's
 //!    commitments to `attestation`.
 //! 4. A block becomes final, and visible to clients, when a finalized commitment matches the node's own result.
-//! 5. `persistence` writes finalized blocks in the background. What a crash loses is replayed from the base layer.
+//! 5. `checkpoints` writes finalized blocks in the background. What a crash loses is replayed from the base layer.
 //!
 //! `node` assembles each chain's services, which own their state and hold only the services that they call:
 //! `ChainTracker`, `ChainPool`, `BatchService`, `ProofService`, `SnapshotService` and `ChainDriver`.
@@ -20,20 +20,20 @@ mod base;
 mod base_monitor;
 mod batches;
 mod chain;
+mod checkpoints;
 mod config;
 mod consumption;
 mod context;
 mod deliveries;
-mod error;
 mod handle;
 mod headers;
 mod inputs;
 mod maintenance;
 mod memory_limit;
 mod mempool_source;
+mod migration;
 mod node;
 mod past_states;
-mod persistence;
 mod preparation;
 mod previews;
 mod proofs;
@@ -41,12 +41,11 @@ mod remote_outcomes;
 mod retention;
 mod server;
 mod snapshot;
-mod state_memory;
 
-pub use config::{AllocationLoader, Config};
-pub use error::StorageError;
+pub use config::Config;
 pub use handle::{ChainHandle, RollupHandle};
 pub use interlane_mempool::{AdmissionError, DropCause, DroppedTransaction, FeeQuote, NotReady, Overload};
+pub use interlane_rollup_state::{AllocationLoader, STATE_DIRECTORY, StorageError};
 pub use memory_limit::DEFAULT_STATE_MEMORY_BYTES;
 pub use node::start;
 pub use past_states::PastState;

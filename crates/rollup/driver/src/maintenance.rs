@@ -33,6 +33,7 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
         } else if stalled_at.is_none_or(|stalled_at| now > stalled_at + batch_lifetime) {
             node.batches.remove_expired(now, batch_lifetime);
         }
+        node.context.states.record_metrics();
         let handles = node.list_chains();
         let hosted_ids = BTreeSet::from_iter(handles.iter().map(ChainHandle::id));
         reported_ids.difference(&hosted_ids).copied().for_each(clear_gauges);
@@ -126,7 +127,7 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let before_ms = clock.update_cutoff_ms(timestamp_ms, node.context.runtime.now());
         let pruner = node.clone();
         let prune_all = move || -> Result<(), StorageError> {
-            pruner.store.remove_backfill_starts()?;
+            pruner.context.states.remove_backfill_starts()?;
             pruner.history.prune_blocks(before_ms)?;
             let interval_ms = (retention / CONSUMPTION_SAMPLE_COUNT).as_millis() as u64;
             let old_counts = pruner.history.sample_resolved_counts(&counts, timestamp_ms, interval_ms, before_ms)?;

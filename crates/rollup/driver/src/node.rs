@@ -17,7 +17,6 @@ use crate::batches::{BatchCache, BatchService};
 use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
-use crate::persistence::StateStore;
 use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
 use crate::{ChainHandle, Config, RollupHandle, StorageError};
@@ -32,7 +31,6 @@ pub(crate) struct Node {
     pub batches: Arc<BatchCache>,
     pub mempool: Arc<Mempool>,
     pub history: Arc<History>,
-    pub store: Arc<StateStore>,
     pub consumed: Arc<ConsumedCounts>,
     reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
@@ -57,7 +55,7 @@ pub(crate) struct ChainServices {
 /// It returns before the chains have caught up; see [`RollupHandle::check_ready`].
 pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Result<RollupHandle, StorageError> {
     let runtime = network.runtime();
-    let (history, store) = (History::open(runtime, network.network_id())?, StateStore::open(runtime)?);
+    let history = History::open(runtime, network.network_id())?;
     let mempool_config = interlane_mempool::Config {
         genesis: config.genesis.clone(),
         is_replica: config.replicated_chains.is_some(),
@@ -69,7 +67,6 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         batches: Arc::default(),
         mempool: Mempool::start(network, context.clone(), mempool_config),
         history: Arc::new(history),
-        store: Arc::new(store),
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
@@ -85,7 +82,9 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
-    runtime.spawn(crate::persistence::write_checkpoints(node.clone()));
+    runtime.spawn(crate::checkpoints::write_checkpoints(node.clone()));
+    runtime.spawn(crate::migration::finish_migration(node.clone()));
+    runtime.spawn(node.context.states.clone().scan_files(runtime));
     runtime.spawn(crate::maintenance::update_gauges(node.clone()));
     runtime.spawn(crate::past_states::remove_expired_states(node.context.clone()));
     runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));
@@ -106,9 +105,9 @@ impl Node {
         self.chains.read().values().map(|services| ChainHandle::new(self.clone(), services.clone())).collect()
     }
 
-    fn create_services(&self, id: ChainId, index: ChainIndex) -> ChainServices {
+    fn create_services(&self, registry: &Registry, id: ChainId, index: ChainIndex) -> ChainServices {
         let node = &self.context;
-        let tracker = Arc::new(ChainTracker::new(node.clone(), id, index));
+        let tracker = Arc::new(ChainTracker::new(node.clone(), id, index, node.create_chain_store(registry, index)));
         let pool = self.mempool.add_chain(id, index, tracker.clone());
         let batches = Arc::new(BatchService::new(node.clone(), tracker.clone(), pool.clone(), self.batches.clone()));
         let proofs = Arc::new(ProofService::new(node.clone(), tracker.clone()));
@@ -116,7 +115,6 @@ impl Node {
             node.clone(),
             tracker.clone(),
             proofs.clone(),
-            self.store.clone(),
             self.consumed.clone(),
             self.export_permits.clone(),
         ));
@@ -128,7 +126,6 @@ impl Node {
             snapshots: snapshots.clone(),
             reports: self.reports.clone(),
             history: self.history.clone(),
-            store: self.store.clone(),
             limits: self.recovery_limits.clone(),
         }));
         ChainServices { tracker, pool, batches, proofs, snapshots, driver }
@@ -140,7 +137,7 @@ impl Node {
             let is_assigned = self.context.is_assigned(registry, spec);
             let mut chains = self.chains.write();
             if is_assigned && !chains.contains_key(&spec.id) {
-                let services = self.create_services(spec.id, index);
+                let services = self.create_services(registry, spec.id, index);
                 self.context.runtime.spawn(services.driver.clone().run_chain());
                 chains.insert(spec.id, Arc::new(services));
                 self.chains_changed.notify_waiters();

@@ -202,9 +202,9 @@ export function checkRecord(entries: Entry[]) {
     if (!answered.has(subject)) report("coverage", `every request for ${subject} failed`);
   }
   const statistics = entries.filter((entry) => entry.type === "statistics");
-  for (const { node, stateMemoryLimitBytes, scratchReadCount } of statistics) {
-    if (stateMemoryLimitBytes === 0 && scratchReadCount === 0)
-      report("coverage", `${node} never read its scratch file`);
+  for (const { node, stateMemoryLimitBytes, stateReadCount } of statistics) {
+    if (stateMemoryLimitBytes === 0 && stateReadCount === 0)
+      report("coverage", `${node} never read its state files`);
   }
   const countEvents = (expected: Action) => events.filter(({ action }) => action === expected).length;
   const faultCounts = {
@@ -212,7 +212,7 @@ export function checkRecord(entries: Entry[]) {
     terminations: countEvents("terminate"),
     registryChanges: countEvents("change"),
     snapshotImports: statistics.reduce((sum, { snapshotImportCount }) => sum + snapshotImportCount, 0),
-    scratchReads: statistics.reduce((sum, { scratchReadCount }) => sum + scratchReadCount, 0),
+    stateReads: statistics.reduce((sum, { stateReadCount }) => sum + stateReadCount, 0),
     damagedFiles: countEvents("damage"),
     rebuilds: countEvents("rebuild"),
     clockSteps: countEvents("clock-step"),

@@ -144,7 +144,7 @@ export class Cluster {
         type: "statistics",
         node: node.name,
         stateMemoryLimitBytes: readMetric("interlane_state_memory_limit_bytes"),
-        scratchReadCount: readMetric("interlane_state_scratch_reads_total"),
+        stateReadCount: readMetric("interlane_state_reads_total"),
         snapshotImportCount: this.countSnapshotImports(node),
       });
     }

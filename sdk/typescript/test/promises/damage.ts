@@ -19,7 +19,7 @@ function changeBytes(path: string, offset: number, length: number, changeByte: (
 }
 
 /** Damages one file whose path in the data directory matches `pattern`. Each top-level entry is equally likely. */
-export function damageFile(cluster: Cluster, node: Node, random: Random, pattern = /^(?!damaged\/|scratch\/).*\//) {
+export function damageFile(cluster: Cluster, node: Node, random: Random, pattern = /^(?!damaged\/).*\//) {
   const names = readdirSync(node.dataDir, { recursive: true, encoding: "utf8" }).filter((name) => {
     const status = statSync(join(node.dataDir, name));
     return pattern.test(name) && status.isFile() && status.size > 0;

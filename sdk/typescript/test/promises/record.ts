@@ -100,12 +100,12 @@ export type Action =
   | "price-rise"
   | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
-/** Shows which mechanisms a rollup node has used. `scratchReadCount` covers only its last process. */
+/** Shows which mechanisms a rollup node has used. `stateReadCount` covers only its last process. */
 export type Statistics = {
   type: "statistics";
   node: string;
   stateMemoryLimitBytes: number;
-  scratchReadCount: number;
+  stateReadCount: number;
   snapshotImportCount: number;
 };
 export type Entry = Setup | Exchange | RunEvent | Statistics;

@@ -3,6 +3,7 @@
 //! An archive in `tests/releases` holds a killed devnet with its throwaway keys, and the answers that its nodes gave.
 
 mod activation;
+mod migration;
 mod recording;
 
 use std::collections::BTreeSet;

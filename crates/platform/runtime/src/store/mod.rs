@@ -16,7 +16,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use fjall::{Readable, compaction::Leveled};
+use fjall::Readable;
 use parking_lot::Mutex;
 
 use self::{
@@ -35,10 +35,6 @@ const MIN_CACHE_SIZE_BYTES: u64 = 16 << 20;
 /// fjall's cache has four shards per core, and a shard below 1 MB cannot hold a filter block.
 const CACHE_BYTES_PER_CORE: u64 = 4 << 20;
 const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
-/// A compaction of random keys rewrites a whole level, so it pays to collect more of them first. fjall slows writes down
-/// from 20 tables in level 0.
-const RANDOM_KEY_MEMTABLE_SIZE_BYTES: u64 = 32 << 20;
-const RANDOM_KEY_LEVEL_0_TABLES: u8 = 10;
 /// Bounds the journals that a restart replays. With this minimum, fjall flushes every keyspace of a journal as
 /// soon as it starts the next one.
 const MAX_JOURNAL_SIZE_BYTES: u64 = 64 << 20;
@@ -161,24 +157,12 @@ impl Store {
 
     /// Opens or creates a keyspace. Each one has its own memtable, so use a few, with a key prefix per chain.
     pub fn open_keyspace(&self, name: &str) -> io::Result<Keyspace> {
-        self.open_keyspace_with(name, MEMTABLE_SIZE_BYTES, Leveled::default())
-    }
-
-    /// Like [`Self::open_keyspace`], for random keys that are written at a high rate and rarely read.
-    pub fn open_write_heavy_keyspace(&self, name: &str) -> io::Result<Keyspace> {
-        let strategy = Leveled::default().with_l0_threshold(RANDOM_KEY_LEVEL_0_TABLES);
-        self.open_keyspace_with(name, RANDOM_KEY_MEMTABLE_SIZE_BYTES, strategy)
-    }
-
-    /// fjall stores `memtable_size_bytes` and `strategy` when it creates the keyspace, and ignores them afterwards.
-    fn open_keyspace_with(&self, name: &str, memtable_size_bytes: u64, strategy: Leveled) -> io::Result<Keyspace> {
         let backend = match &self.0 {
             Backend::Fjall(database) => {
                 // A table's whole filter or index can exceed a cache shard, and is then read again by every lookup.
                 let create_options = || {
                     fjall::KeyspaceCreateOptions::default()
-                        .max_memtable_size(memtable_size_bytes)
-                        .compaction_strategy(Arc::new(strategy))
+                        .max_memtable_size(MEMTABLE_SIZE_BYTES)
                         .filter_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                         .index_block_partitioning_policy(fjall::config::PartitioningPolicy::all(true))
                 };

@@ -11,11 +11,12 @@ use revm::state::{AccountInfo, Bytecode, EvmState};
 use super::block_hashes::BlockHashCache;
 use crate::create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 use crate::emulation::get_precompile_code;
+use crate::executor::BlockItem;
 use crate::layout::{self, Account, decode_balance};
 use crate::prefetch::KeyPredictor;
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
-use crate::{ChainState, ExecutionError, PreparedItem, StateChanges};
+use crate::{ChainState, ExecutionError, StateChanges};
 
 /// A block keeps at most this much of the code that its finished transactions have loaded.
 const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
@@ -40,19 +41,32 @@ pub struct StateDatabase {
     /// The size of the code that revm has loaded since it was last released.
     loaded_code_bytes: usize,
     block_hashes: BlockHashCache,
+    /// The reads that have waited for the disk, because no prefetch had covered them.
+    pub disk_read_count: usize,
+    /// Present in a speculative execution: the keys that were not in memory, and so were taken as absent.
+    pub missing_keys: Option<Vec<Hash>>,
 }
 
 impl StateDatabase {
     pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
         let (loaded, predictor, block_hashes) = Default::default();
-        Self { parent, registry, loaded, predictor, loaded_code_bytes: 0, block_hashes }
+        Self {
+            parent,
+            registry,
+            loaded,
+            predictor,
+            loaded_code_bytes: 0,
+            block_hashes,
+            disk_read_count: 0,
+            missing_keys: None,
+        }
     }
 
     pub fn reserve_entries(&mut self, entry_count: usize) {
         self.loaded.reserve(entry_count);
     }
 
-    pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
+    pub fn prefetch_entries(&mut self, items: &[BlockItem]) {
         self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
     }
 
@@ -141,9 +155,19 @@ impl StateDatabase {
     }
 
     fn load_entry(&mut self, address: Address, slot: Option<U256>, key: Hash) -> Hash {
-        let value = self.parent.0.trie.get(&key);
+        let value = self.parent.0.trie.get_cached(&key).unwrap_or_else(|| self.read_uncached(key));
         self.loaded.push(LoadedEntry { address, slot, key, value });
         value
+    }
+
+    #[cold]
+    fn read_uncached(&mut self, key: Hash) -> Hash {
+        if let Some(missing_keys) = &mut self.missing_keys {
+            missing_keys.push(key);
+            return Hash::ZERO;
+        }
+        self.disk_read_count += 1;
+        self.parent.0.trie.get(&key)
     }
 }
 
@@ -169,8 +193,8 @@ impl Database for StateDatabase {
 
     fn code_by_hash(&mut self, hash: Hash) -> Result<Bytecode, Infallible> {
         let code = self.parent.0.context.codes.get(&hash).expect("the code store holds every code hash of the state");
-        self.loaded_code_bytes += code.len();
-        Ok(code)
+        self.loaded_code_bytes += code.0.len();
+        Ok(code.0)
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {

@@ -43,12 +43,13 @@ pub use self::prices::GasCosts;
 use self::prices::build_gas_parameters;
 use self::self_destruct::build_instructions;
 use crate::abi::IERC20;
+use crate::executor::BlockItem;
 use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
 use crate::{
-    BlockHeader, ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, PreparedItem, Receipt,
-    StateChanges, compute_issuance_hash,
+    BlockHeader, ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, Receipt, StateChanges,
+    compute_issuance_hash,
 };
 
 type StateJournal = Journal<StateDatabase>;
@@ -126,14 +127,30 @@ impl Machine {
         journal.database.reserve_entries(2 * item_count);
     }
 
-    /// Loads the trie paths that `items` are likely to read into the CPU's cache.
-    pub fn prefetch_entries(&mut self, items: &[PreparedItem]) {
+    /// Loads the trie paths that `items` are likely to read from the disk, and into the CPU's cache.
+    pub fn prefetch_entries(&mut self, items: &[BlockItem]) {
         self.0.ctx.journaled_state.database.prefetch_entries(items);
     }
 
     /// Like [`Self::prefetch_entries`], for messages of one delivery.
     pub fn prefetch_messages(&mut self, messages: &[interlane_primitives::Message]) {
         self.0.ctx.journaled_state.database.prefetch_messages(messages);
+    }
+
+    /// Returns the number of reads that have waited for the disk outside a prefetch.
+    pub fn get_disk_read_count(&self) -> usize {
+        self.0.ctx.journaled_state.database.disk_read_count
+    }
+
+    /// Accepts any nonce, and takes each entry that is not in memory as absent. The results are then meaningless.
+    pub fn enable_speculation(&mut self) {
+        self.0.ctx.cfg.disable_nonce_check = true;
+        self.0.ctx.journaled_state.database.missing_keys = Some(Vec::new());
+    }
+
+    /// Returns the keys that were taken as absent since [`Self::enable_speculation`].
+    pub fn get_missing_keys(&self) -> &[Hash] {
+        self.0.ctx.journaled_state.database.missing_keys.as_deref().unwrap_or_default()
     }
 
     pub fn gateway(&mut self) -> &mut GatewayState {

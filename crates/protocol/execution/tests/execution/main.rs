@@ -2,7 +2,6 @@
 
 mod callbacks;
 mod calls;
-mod code_memory;
 mod contracts;
 mod corrupt_peer;
 mod create2_deployer;
@@ -11,6 +10,7 @@ mod emulation;
 mod gas_costs;
 mod harness;
 mod ledger;
+mod lookahead;
 mod message_fees;
 mod prices;
 mod rules;

@@ -10,7 +10,8 @@ use interlane_history::{BlockCommitment, HistoryError, SkippedBlock};
 use tracing::{info, warn};
 
 use super::replay::{FeedPosition, Replay, ReplayError};
-use super::{ChainDriver, FinalizedBlock, Halt, RETRY_DELAY};
+use super::{ChainDriver, Halt, RETRY_DELAY};
+use crate::StorageError;
 
 /// Pause for each replayed receipt, which holds a backfill to about half a core.
 const PAUSE_PER_RECEIPT: Duration = Duration::from_micros(200);
@@ -30,6 +31,7 @@ impl ChainDriver {
             self.chain.wait_until(|progress| (progress.has_caught_up() && has_gap()).then_some(())).await;
             let guard = self.limits.backfill_lock.lock().await;
             let result = self.replay_skipped_blocks().await;
+            self.remove_replay_state().await;
             drop(guard);
             if let Err(error) = result.and(self.remove_obsolete_start().await) {
                 warn!(chain = %self.chain.id(), %error, "failed to backfill the history");
@@ -40,26 +42,34 @@ impl ChainDriver {
     }
 
     async fn remove_obsolete_start(&self) -> Result<(), ReplayError> {
-        let (_guard, store, index) = (self.store.write_lock.lock().await, self.store.clone(), self.chain.index());
+        let (_guard, store) = (self.node.checkpoints.write_lock.lock().await, self.chain.store().clone());
         if self.chain.get_history().is_ok_and(|history| history.get_earliest_number() == 1) {
-            self.node.runtime.run_blocking(move || store.remove_backfill_start(index)).await?;
+            self.node.runtime.run_blocking(move || store.remove_backfill_start()).await.map_err(StorageError::from)?;
         }
         Ok(())
     }
 
+    /// Frees the disk space of what [`Self::write_replayed_blocks`] has executed. The caller holds the backfill lock.
+    pub(super) async fn remove_replay_state(&self) {
+        let states = self.node.states.clone();
+        if let Err(error) = self.node.runtime.run_blocking(move || states.remove_replay_state()).await {
+            warn!(chain = %self.chain.id(), %error, "failed to delete the state of a replay");
+        }
+    }
+
     async fn replay_skipped_blocks(self: &Arc<Self>) -> Result<(), ReplayError> {
         let Ok(history) = self.chain.get_history() else { return Ok(()) };
-        let (jobs, store, chain) = (self.create_bulk_jobs(None), self.store.clone(), self.chain.clone());
+        let (jobs, store) = (self.create_bulk_jobs(None), self.chain.store().clone());
         // If only outbox entries are missing, they are from before the last snapshot.
-        let has_all_blocks = history.get_earliest_number() == 1;
-        let load_start = move || -> Result<_, ReplayError> {
-            let genesis = chain.build_genesis_state()?;
-            match has_all_blocks {
-                true => Ok(FinalizedBlock::from_genesis(genesis)),
-                false => Ok(store.read_backfill_start(chain.index(), genesis)?),
-            }
+        let start = if history.get_earliest_number() == 1 {
+            jobs.run_job(move || store.load_genesis()).await?
+        } else {
+            let guard = self.node.checkpoints.write_lock.lock().await;
+            let saved = store.read_backfill_start()?;
+            drop(guard);
+            jobs.run_job(move || saved.as_ref().map_or_else(|| store.load_genesis(), |block| store.load_copy(block)))
+                .await?
         };
-        let start = jobs.run_job(load_start).await?;
         let mut replay = Replay::start(self, start, VecDeque::new(), PEER_TIMEOUT).await?;
         let latest_number = history.get_latest_number();
         // If only outbox entries are missing, any block may have appended them.
@@ -118,6 +128,9 @@ impl ChainDriver {
                 let (write_blocks, checked) =
                     (write_blocks.clone(), Vec::from_iter(blocks.drain(..std::mem::take(&mut checked_count))));
                 self.node.runtime.run_blocking(move || write_blocks(&checked)).await.map_err(Halt::from)?;
+                let (states, state) = (self.node.states.clone(), replay.state.clone());
+                let write_state = move || states.write_replay_state(state.compute_trie().clone());
+                self.node.runtime.run_blocking(write_state).await.map_err(StorageError::from)?;
             }
         }
         Ok(())

@@ -13,7 +13,7 @@ use super::replay::{FeedPosition, Replay, ReplayError};
 use super::sync::{
     FailureCause, MAX_LIVE_BACKLOG, SyncAction, SyncOutcome, SyncPosition, SyncState, select_sync_action,
 };
-use super::{ChainDriver, FinalizedBlock, Halt, Progress, Recovery};
+use super::{ChainDriver, Halt, Progress, Recovery};
 use crate::batches::BatchError;
 use crate::snapshot::SnapshotImport;
 
@@ -195,28 +195,11 @@ impl ChainDriver {
         recovery: &Recovery,
     ) -> Result<SyncOutcome, Halt> {
         let _permit = self.limits.recovery_permits.acquire().await;
-        let find_current = |progress: &Progress| Some((progress.finalized()?.clone(), progress.get_tip_number()));
-        let (current, tip_number) = self.chain.wait_until(find_current).await;
-        let FinalizedBlock { commit_height, resume_height, .. } = current;
-        let number = current.state.header().number;
+        let number = self.chain.read_progress().get_finalized_number();
         let (peer_timeout, is_last_resort) = (sync_state.get_peer_timeout(), sync_state.has_failed_repeatedly());
-        let mut import =
-            SnapshotImport { number, is_last_resort, accepts_unproved, peer_timeout, genesis: None, recovery };
-        if tip_number > 0 {
-            let is_loaded = self.snapshots.load_snapshot(&mut import).await?;
-            return Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable });
-        }
-        // Building the genesis can be most of an import's work, so the chain gives up its own.
-        self.chain.update_progress(|progress| progress.reset_state(None));
-        import.genesis = Some(current.state);
-        if self.snapshots.load_snapshot(&mut import).await? {
-            return Ok(SyncOutcome::SnapshotLoaded);
-        }
-        match import.genesis {
-            Some(state) => self.chain.reset_state(FinalizedBlock { state, commit_height, resume_height }),
-            None => self.load_stored_state(recovery).await?,
-        }
-        Ok(SyncOutcome::SnapshotUnavailable)
+        let import = SnapshotImport { number, is_last_resort, accepts_unproved, peer_timeout, recovery };
+        let is_loaded = self.snapshots.load_snapshot(&import).await?;
+        Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable })
     }
 
     /// Returns once a snapshot is expected to be faster than the rest of the replay. Uncommitted blocks never count,

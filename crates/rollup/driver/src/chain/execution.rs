@@ -22,6 +22,10 @@ const PREFETCHED_BLOCKS: u64 = 32;
 const MAX_PREVIEW_JOBS: usize = 1;
 /// A preview that declares more gas is not appended to a running job, whose earlier blocks would wait for it.
 const MAX_APPENDED_PREVIEW_GAS: u64 = 50_000_000;
+/// Execution waits while a chain's finalized blocks have changed more keys than this since its last checkpoint.
+const MAX_UNPERSISTED_KEYS: usize = 1 << 20;
+/// The trie nodes of such a key cannot leave memory. A checkpoint starts early once they take about a quarter of the budget.
+const BUDGET_BYTES_PER_UNPERSISTED_KEY: usize = 2048;
 
 enum Step {
     Execute { parent: ChainState, input: Arc<ChainInput> },
@@ -173,9 +177,17 @@ impl ChainDriver {
         Ok(())
     }
 
-    /// Bounds the memory of finalized blocks while the disk is full or slow.
+    /// Bounds the memory of finalized blocks while the disk is full or slow, or while the chain catches up.
     pub(super) async fn wait_for_disk(&self) {
-        while self.history.is_backlogged() {
+        let budgeted_key_count = self.node.config.state_memory_bytes / BUDGET_BYTES_PER_UNPERSISTED_KEY;
+        loop {
+            let key_count = self.chain.read_progress().unpersisted_key_count();
+            if key_count > budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 64, MAX_UNPERSISTED_KEYS / 4) {
+                self.node.checkpoints.request_checkpoint();
+            }
+            if key_count <= MAX_UNPERSISTED_KEYS && !self.history.is_backlogged() {
+                return;
+            }
             self.node.runtime.sleep(RETRY_DELAY).await;
         }
     }

@@ -20,20 +20,21 @@ mod tracker;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::{ExecutionError, GenesisError};
+use interlane_execution::ExecutionError;
 use interlane_history::{History, HistoryError};
 use interlane_mempool::ChainPool;
 use interlane_primitives::{ChainIndex, Commitment};
+pub(crate) use interlane_rollup_state::FinalizedBlock;
 use tokio::sync::Notify;
 use tracing::error;
 
-pub(crate) use self::progress::{BaseRecord, FinalizedBlock, PendingBlock, Progress};
+pub(crate) use self::progress::{BaseRecord, PendingBlock, Progress};
 pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
+use crate::StorageError;
 use crate::attestation::ReportQueue;
 use crate::batches::BatchService;
 use crate::context::NodeContext;
-use crate::persistence::StateStore;
 use crate::snapshot::SnapshotService;
 
 /// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
@@ -46,10 +47,9 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
 pub(crate) enum Halt {
     #[error("the result differs from the finalized commitment: expected {expected:?}, actual {actual:?}")]
     Divergence { expected: Box<Commitment>, actual: Box<Commitment> },
-    #[error("cannot read the allocation file: {0}")]
-    Allocation(std::io::Error),
+    /// See [`StorageError::is_allocation_error`].
     #[error(transparent)]
-    Genesis(#[from] GenesisError),
+    Allocation(StorageError),
     #[error(transparent)]
     Execution(#[from] ExecutionError),
     #[error(transparent)]
@@ -65,7 +65,6 @@ pub(crate) struct DriverDependencies {
     pub snapshots: Arc<SnapshotService>,
     pub reports: Arc<ReportQueue>,
     pub history: Arc<History>,
-    pub store: Arc<StateStore>,
     pub limits: Arc<RecoveryLimits>,
 }
 
@@ -78,16 +77,14 @@ pub(crate) struct ChainDriver {
     snapshots: Arc<SnapshotService>,
     reports: Arc<ReportQueue>,
     history: Arc<History>,
-    store: Arc<StateStore>,
     limits: Arc<RecoveryLimits>,
     removal: Notify,
 }
 
 impl ChainDriver {
     pub fn new(dependencies: DriverDependencies) -> Self {
-        let DriverDependencies { node, chain, pool, batches, snapshots, reports, history, store, limits } =
-            dependencies;
-        Self { node, chain, pool, batches, snapshots, reports, history, store, limits, removal: Notify::new() }
+        let DriverDependencies { node, chain, pool, batches, snapshots, reports, history, limits } = dependencies;
+        Self { node, chain, pool, batches, snapshots, reports, history, limits, removal: Notify::new() }
     }
 
     /// Ends [`Self::run_chain`].

@@ -14,7 +14,7 @@ use interlane_primitives::{
 use interlane_runtime::Instant;
 use itertools::Itertools;
 
-use super::MAX_CHAIN_LAG;
+use super::{FinalizedBlock, MAX_CHAIN_LAG};
 use crate::NotReady;
 use crate::context::record_stage;
 use crate::inputs::{ChainInput, InputChain, get_window_length};
@@ -40,22 +40,6 @@ impl PendingBlock {
         // Hashing inside `get_or_init` could deadlock: while it waits for rayon, its thread runs other tasks.
         self.executed.state.compute_state_root();
         self.report.get_or_init(|| self.executed.state.compute_report())
-    }
-}
-
-/// A state that matches a finalized commitment.
-#[derive(Clone)]
-pub(crate) struct FinalizedBlock {
-    pub state: ChainState,
-    /// The base block that accepted the commitment, or 0 if that is unknown.
-    pub commit_height: Height,
-    /// No input after `state` is in a base block below this height.
-    pub resume_height: Height,
-}
-
-impl FinalizedBlock {
-    pub fn from_genesis(state: ChainState) -> Self {
-        Self { state, commit_height: 0, resume_height: 1 }
     }
 }
 
@@ -99,6 +83,8 @@ pub(crate) struct Progress {
     pending: VecDeque<Arc<PendingBlock>>,
     /// The changes between the stored state and `finalized`, oldest first.
     unpersisted: Vec<Arc<StateChanges>>,
+    /// The sum of their changed keys.
+    unpersisted_key_count: usize,
     /// Whether `unchecked` has been empty since the chain last fell behind the feed.
     has_caught_up: bool,
     halt_reason: Option<String>,
@@ -120,6 +106,7 @@ impl Progress {
             finalized: None,
             pending: VecDeque::new(),
             unpersisted: Vec::new(),
+            unpersisted_key_count: 0,
             has_caught_up: false,
             halt_reason: None,
         }
@@ -147,6 +134,10 @@ impl Progress {
 
     pub fn unpersisted(&self) -> &[Arc<StateChanges>] {
         &self.unpersisted
+    }
+
+    pub fn unpersisted_key_count(&self) -> usize {
+        self.unpersisted_key_count
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -197,11 +188,11 @@ impl Progress {
     }
 
     /// Replaces everything that the node has executed by `block`.
-    pub fn reset_state(&mut self, block: Option<FinalizedBlock>) {
+    pub fn reset_state(&mut self, block: FinalizedBlock) {
         self.pending.clear();
         self.replayed.clear();
-        self.unpersisted.clear();
-        self.finalized = block;
+        self.mark_persisted(self.unpersisted.len());
+        self.finalized = Some(block);
     }
 
     /// See [`InputChain::add_preview`].
@@ -224,6 +215,7 @@ impl Progress {
         let resume_height = self.inputs.get_input(last.number()).unwrap_or(&last.input).base_height;
         let resume_height = resume_height.or(self.finalized.as_ref().map(|block| block.resume_height)).unwrap_or(1);
         while let Some(block) = self.pending.pop_front_if(|block| block.number() <= last.number()) {
+            self.unpersisted_key_count += block.executed.changes.count_changed_keys();
             self.unpersisted.push(block.executed.changes.clone());
         }
         self.inputs.prune(last.number(), self.finalized_height);
@@ -232,7 +224,8 @@ impl Progress {
 
     /// Records that the first `count` elements of [`Self::unpersisted`] are on the disk.
     pub fn mark_persisted(&mut self, count: usize) {
-        self.unpersisted.drain(..count);
+        self.unpersisted_key_count -=
+            self.unpersisted.drain(..count).map(|changes| changes.count_changed_keys()).sum::<usize>();
     }
 
     /// Returns the newest record whose committed block is executed, with that block's state.

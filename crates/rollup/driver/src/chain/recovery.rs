@@ -4,24 +4,25 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use interlane_execution::ChainState;
+use interlane_history::ChainHistory;
 use interlane_primitives::Height;
 use interlane_runtime::{Instant, Priority, Runtime};
-use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
-use tracing::warn;
+use tracing::{info, warn};
 
 use super::{ChainDriver, ChainTracker, FinalizedBlock, Halt, MAX_CHAIN_LAG};
 use crate::StorageError;
 
 /// Pause after every source of a chain's state has failed.
 pub(super) const RECOVERY_RETRY_DELAY: Duration = Duration::from_millis(500);
+/// The pause after a failed load doubles up to this, because each attempt can fill the disk again.
+const MAX_LOAD_RETRY_DELAY: Duration = Duration::from_secs(8);
 /// A chain with fewer committed blocks is new, and nothing is gained by delaying the work on it.
 const MIN_BACKGROUND_BLOCKS: u64 = 128;
 /// A recovery continues at normal priority after this time, so that it also ends on a machine that is never idle.
 const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
 
-/// Chains that load their stored state at one time. Each load is parallel, so more would only delay the first.
+/// Chains that write a whole state at one time. Each load is parallel, so more would only delay the first.
 const MAX_LOADING_CHAINS: usize = 4;
 /// Chains that replay old blocks or fetch a snapshot at one time.
 const MAX_RECOVERING_CHAINS: usize = 16;
@@ -125,42 +126,51 @@ impl ChainDriver {
 
     /// Opens the history, and makes the stored state, or else the genesis, the finalized one.
     pub(super) async fn load_stored_state(&self, recovery: &Recovery) -> Result<(), Halt> {
-        // The priority depends on the chain's record, but the load does not.
-        let first_record = self.chain.wait_until(|progress| progress.get_finalized_record().map(drop));
-        self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
-        let _permit = recovery.acquire_load_permit().await;
+        let mut retry_delay = RECOVERY_RETRY_DELAY;
         loop {
-            let chain = self.chain.clone();
-            let genesis = recovery.jobs.run_job(move || chain.build_genesis_state()).await?;
-            match self.read_stored_state(genesis, &recovery.jobs).await? {
-                Ok(block) => {
-                    self.chain.reset_state(block);
-                    return Ok(());
-                }
+            match self.open_stored_state(recovery).await {
+                Ok(()) => return Ok(()),
+                Err(error) if error.is_allocation_error() => return Err(Halt::Allocation(error)),
                 Err(error) => warn!(chain = %self.chain.id(), %error, "failed to load the stored state"),
             }
-            self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
+            self.node.runtime.sleep(retry_delay).await;
+            retry_delay = MAX_LOAD_RETRY_DELAY.min(2 * retry_delay);
         }
     }
 
-    async fn read_stored_state(
-        &self,
-        genesis: ChainState,
-        jobs: &BulkJobs,
-    ) -> Result<Result<FinalizedBlock, StorageError>, Halt> {
-        let (history, header, state_root) = (self.history.clone(), *genesis.header(), genesis.compute_state_root());
-        let history = match self.node.runtime.run_blocking(move || history.open_chain(header, state_root)).await {
-            Ok(history) => history,
-            Err(error) => return Ok(Err(error.into())),
-        };
+    async fn open_stored_state(&self, recovery: &Recovery) -> Result<(), StorageError> {
+        let (runtime, history, (header, state_root)) =
+            (&self.node.runtime, self.history.clone(), self.chain.store().describe_genesis());
+        let history = runtime.run_blocking(move || history.open_chain(header, state_root)).await?;
         self.chain.set_history(history.clone());
-        let (store, chain, genesis) = (self.store.clone(), self.chain.clone(), Mutex::new(Some(genesis)));
-        let restore_state = move || {
-            // A second attempt builds its own.
-            let genesis = genesis.lock().take();
-            let genesis = genesis.map_or_else(|| chain.build_genesis_state(), Ok)?;
-            Ok(store.restore_state(chain.index(), genesis, &history))
-        };
-        jobs.run_job(restore_state).await
+        if !self.chain.store().has_state() {
+            self.create_stored_state(history.clone(), recovery).await?;
+        }
+        // A checkpoint can still be writing what the chain had finalized before the registry reassigned it.
+        let (_guard, store) = (self.node.checkpoints.write_lock.lock().await, self.chain.store().clone());
+        let block = runtime.run_blocking(move || store.read_checked_state(&history)).await?;
+        let (number, state_root) = (block.state.header().number, block.state.compute_state_root());
+        info!(chain = %self.chain.id(), number, %state_root, "opened the stored state");
+        self.chain.reset_state(block);
+        Ok(())
+    }
+
+    /// Migrates the state of an earlier release, or else stores the genesis.
+    async fn create_stored_state(&self, history: ChainHistory, recovery: &Recovery) -> Result<(), StorageError> {
+        let permit = recovery.acquire_load_permit().await;
+        // A bulk job can run twice at once, which would double the disk space that a migration needs.
+        let store = self.chain.store().clone();
+        self.node.runtime.run_blocking(move || store.migrate_states(&history)).await?;
+        drop(permit);
+        if !self.chain.store().has_state() {
+            // The priority depends on the chain's record, but the load does not.
+            let first_record = self.chain.wait_until(|progress| progress.get_finalized_record().map(drop));
+            self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
+            let _permit = recovery.acquire_load_permit().await;
+            let (loader, store) = (self.chain.store().clone(), self.chain.store().clone());
+            let genesis = recovery.jobs.run_job(move || loader.load_genesis()).await?;
+            self.node.runtime.run_blocking(move || store.create_state(&genesis)).await?;
+        }
+        Ok(())
     }
 }

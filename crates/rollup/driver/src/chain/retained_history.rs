@@ -37,7 +37,7 @@ enum RestoreError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]
-    Halt(#[from] super::Halt),
+    Storage(#[from] crate::StorageError),
 }
 
 /// The state from which a replay starts.
@@ -273,9 +273,8 @@ impl ChainDriver {
                 self.snapshots.load_older_snapshot(descriptor, history, timestamp_ms, &jobs).await?
             }
             &ReplayStart::Genesis(height) => {
-                let chain = self.chain.clone();
-                let genesis = jobs.run_job(move || chain.build_genesis_state()).await?;
-                FinalizedBlock { resume_height: height + 1, ..FinalizedBlock::from_genesis(genesis) }
+                let store = self.chain.store().clone();
+                FinalizedBlock { resume_height: height + 1, ..jobs.run_job(move || store.load_genesis()).await? }
             }
         };
         let is_expired = block.state.header().number == 0 || block.state.header().timestamp_ms < min_timestamp_ms;
@@ -289,6 +288,7 @@ impl ChainDriver {
             move |blocks: &[SkippedBlock]| history.insert_retained_blocks(blocks, min_timestamp_ms, timestamp_ms);
         let is_done = |written_number| written_number >= last_number;
         let result = self.write_replayed_blocks(&mut replay, || last_number, is_done, write_blocks).await;
+        self.remove_replay_state().await;
         if let Err(ReplayError::Batch(_)) = result {
             *min_number = replay.state.header().number + 1;
         }

@@ -2,16 +2,17 @@
 
 use std::sync::{Arc, OnceLock};
 
-use interlane_execution::{ChainState, GenesisError};
+use interlane_execution::ChainState;
 use interlane_follower::BaseEvent;
 use interlane_history::ChainHistory;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
+use interlane_rollup_state::ChainStore;
 use interlane_runtime::{CpuShare, JobClass};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
-use super::{BaseRecord, FinalizedBlock, Halt, Progress};
+use super::{BaseRecord, FinalizedBlock, Progress};
 use crate::NotReady;
 use crate::context::{NodeContext, wait_until};
 
@@ -20,6 +21,7 @@ pub(crate) struct ChainTracker {
     node: Arc<NodeContext>,
     id: ChainId,
     index: ChainIndex,
+    store: Arc<ChainStore>,
     progress: RwLock<Progress>,
     history: OnceLock<ChainHistory>,
     /// Dropped when the node gives up the chain. Other tasks can keep the tracker itself for long.
@@ -33,13 +35,14 @@ pub(crate) struct ChainTracker {
 }
 
 impl ChainTracker {
-    pub fn new(node: Arc<NodeContext>, id: ChainId, index: ChainIndex) -> Self {
+    pub fn new(node: Arc<NodeContext>, id: ChainId, index: ChainIndex, store: ChainStore) -> Self {
         let (sender, finalized_number) = watch::channel(0);
         Self {
             progress: RwLock::new(Progress::new(node.parameters)),
             node,
             id,
             index,
+            store: Arc::new(store),
             history: OnceLock::new(),
             finalized_sender: Mutex::new(Some(sender)),
             finalized_number,
@@ -56,6 +59,10 @@ impl ChainTracker {
 
     pub fn index(&self) -> ChainIndex {
         self.index
+    }
+
+    pub fn store(&self) -> &Arc<ChainStore> {
+        &self.store
     }
 
     /// Starts `job`, and counts its CPU time against the chain's share.
@@ -150,7 +157,7 @@ impl ChainTracker {
 
     /// Replaces everything that the node has executed by `block`, which is on the disk.
     pub fn reset_state(&self, block: FinalizedBlock) {
-        self.update_progress(|progress| progress.reset_state(Some(block)));
+        self.update_progress(|progress| progress.reset_state(block));
     }
 
     pub(super) fn set_history(&self, history: ChainHistory) {
@@ -243,14 +250,5 @@ impl ChainTracker {
         let registry = self.node.get_registry();
         let spec = &registry.chains[usize::from(self.index().0)];
         registry.storage_groups.get(usize::from(spec.storage_group)).cloned().unwrap_or_default()
-    }
-
-    /// Builds block 0 from the allocation file. It blocks on the disk.
-    pub fn build_genesis_state(&self) -> Result<ChainState, Halt> {
-        let registry = self.node.get_registry();
-        let (_, spec) = registry.find_chain(self.id()).ok_or(GenesisError::UnknownChain(self.id()))?;
-        let allocation = (self.node.config.load_allocation)(spec).map_err(Halt::Allocation)?;
-        let (network_id, budget) = (self.node.network.network_id(), Some(self.node.state_budget.clone()));
-        Ok(ChainState::from_genesis_with_budget(network_id, &registry, self.id(), &allocation, budget)?)
     }
 }

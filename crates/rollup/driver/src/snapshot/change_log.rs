@@ -21,15 +21,19 @@ struct Recordings {
 }
 
 impl ChangeLog {
-    /// Adds the `entries` of a committed checkpoint. The caller holds the state's write lock.
-    pub fn record_entries<'a>(&self, index: ChainIndex, entries: impl Iterator<Item = (&'a [u8], &'a [u8])>) {
+    /// Adds the entries of a committed checkpoint, if the chain is being recorded. The caller holds the checkpoints' write lock.
+    pub fn record_entries<'a, I: Iterator<Item = (&'a [u8], &'a [u8])>>(
+        &self,
+        index: ChainIndex,
+        list_entries: impl FnOnce() -> I,
+    ) {
         if self.get_byte_count() > MAX_RECORDED_BYTES {
             self.stop_recording(index);
         }
         if !self.0.lock().groups.contains_key(&index) {
             return;
         }
-        let new_groups = encode_groups(entries);
+        let new_groups = encode_groups(list_entries());
         let Recordings { groups, byte_count } = &mut *self.0.lock();
         if let Some(groups) = groups.get_mut(&index) {
             *byte_count += count_bytes(&new_groups);
@@ -45,7 +49,7 @@ impl ChangeLog {
         Some(groups)
     }
 
-    /// Like [`Self::stop_recording`], and starts a new recording. The caller holds the state's write lock.
+    /// Like [`Self::stop_recording`], and starts a new recording. The caller holds the checkpoints' write lock.
     pub(super) fn restart_recording(&self, index: ChainIndex) -> Option<Vec<Bytes>> {
         let groups = self.stop_recording(index);
         self.0.lock().groups.insert(index, Vec::new());

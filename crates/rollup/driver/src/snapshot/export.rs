@@ -3,10 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_execution::read_release_count;
+use interlane_execution::{ChainState, read_release_count};
 use interlane_network::{NetworkError, Publisher};
 use interlane_primitives::{Bytes, ChainRecord, FinalityProof, Height, Inclusion, NodeId, QueueId};
-use interlane_runtime::Entries;
+use interlane_rollup_state::{ALL_KEYS, StateEntries, StoredHead};
 use interlane_wire::Refusal;
 use interlane_wire::rollup::SubscribeSnapshot;
 use tokio::sync::{MutexGuard, Semaphore};
@@ -17,11 +17,10 @@ use super::{CHUNK_BYTES, Snapshot, SnapshotError, SnapshotService};
 use crate::StorageError;
 use crate::consumption::list_queues;
 use crate::node::Node;
-use crate::persistence::{ALL_KEYS, KeyRange, StoredHead};
 
 /// Consumers are asked once for the snapshots of all chains that are made within this time.
 const MAX_COUNT_AGE: Duration = Duration::from_secs(5);
-/// Time for a peer to accept a chunk. An open scan keeps the store from deleting old versions.
+/// Time for a peer to accept a chunk. An open scan keeps its version of the state, and the entries of the genesis.
 const SEND_TIMEOUT: Duration = Duration::from_secs(30);
 /// On a pruned network, a snapshot also holds this much of the newest resolved entries, for the loss of all of its chain's nodes.
 /// Every upload repeats them. A node copies the others from its peers.
@@ -31,12 +30,11 @@ const MAX_EXPORTS_PER_PEER: usize = 2;
 
 /// A snapshot whose entries have not been read yet.
 pub(super) struct Export {
-    pub block_number: u64,
+    pub state: ChainState,
     /// The inputs of all later blocks are above this finalized height.
     pub base_height: Height,
     /// The result of [`Snapshot::encode_prefix`].
     pub prefix: Vec<u8>,
-    pub scans: Vec<(KeyRange, Entries)>,
 }
 
 /// A snapshot costs a scan of the chain's state, so only registered nodes get one. A replica serves anyone, and
@@ -68,10 +66,14 @@ pub(crate) async fn publish_snapshot(
 impl SnapshotService {
     /// Sends the entries as they are read. Every chunk but the last has [`CHUNK_BYTES`].
     async fn send_snapshot(&self, mut publisher: Publisher<Bytes>) -> Result<(), SnapshotError> {
-        let Export { prefix: mut buffer, scans, block_number, .. } = self
-            .start_export(self.store.write_lock.lock().await, vec![ALL_KEYS], self.node.config.retention.is_some())
-            .await?;
-        let entries: Entries = Box::new(scans.into_iter().flat_map(|(_, entries)| entries));
+        let guard = self.node.checkpoints.write_lock.lock().await;
+        let Export { prefix: mut buffer, state, .. } =
+            self.start_export(guard, self.node.config.retention.is_some()).await?;
+        let (permit, store, block_number) =
+            (self.export_permits.acquire().await, self.chain.store().clone(), state.header().number);
+        let scans = self.node.runtime.run_blocking(move || store.scan_entries(&state, vec![ALL_KEYS])).await?;
+        drop(permit);
+        let entries: StateEntries = Box::new(scans.into_iter().flat_map(|(_, entries)| entries));
         let (mut entries, mut entry_count) = (entries.peekable(), 0_u64);
         for chunk_index in 0.. {
             let fill_buffer = move || -> Result<_, StorageError> {
@@ -96,26 +98,21 @@ impl SnapshotService {
         Ok(())
     }
 
-    /// Opens scans of `ranges` at the stored block, releases the state's write lock `guard`, and proves that block. With
-    /// `keeps_resolved`, the snapshot also holds the newest resolved entries.
+    /// Takes the stored block, releases the checkpoints' write lock `guard`, and proves that block. With `keeps_resolved`,
+    /// the snapshot also holds the newest resolved entries.
     pub(super) async fn start_export(
         &self,
         guard: MutexGuard<'_, ()>,
-        ranges: Vec<KeyRange>,
         keeps_resolved: bool,
     ) -> Result<Export, SnapshotError> {
         let history = self.chain.get_history().map_err(Refusal::from)?.clone();
-        // Channels are never removed, so the finalized state has every channel of the stored one.
-        let finalized = self.chain.read_progress().finalized().cloned().ok_or(SnapshotError::NotStored)?;
-        let (store, index) = (self.store.clone(), self.chain.index());
-        let open_scans = move || -> Result<_, SnapshotError> {
-            let head = store.read_head(index)?.ok_or(SnapshotError::NotStored)?;
-            let peers = finalized.state.channels().iter_records().map(|(peer, _)| peer);
-            let scans = ranges.into_iter().map(|range| (range.clone(), store.scan_entries(index, range)));
-            Ok((head, store.read_channel_records(index, peers)?, scans.collect()))
-        };
-        let (head, channel_records, scans) = self.node.runtime.run_blocking(open_scans).await?;
+        // The stored state has been checked once the chain has loaded it.
+        self.chain.read_progress().finalized().ok_or(StorageError::NotStored)?;
+        let store = self.chain.store().clone();
+        let block = self.node.runtime.run_blocking(move || store.read_state()).await?;
         drop(guard);
+        let (head, state) = (block.to_head(), block.state);
+        let channel_records = Vec::from_iter(state.channels().iter_records().map(|(_, &record)| record));
 
         let (record, finality) = self.prove_head(&head).await?;
         let queues = list_queues(self.chain.id(), channel_records.iter());
@@ -145,12 +142,7 @@ impl SnapshotService {
             let release_nodes = history.export_release_nodes(read_release_count(&head.checkpoint)?, &queues)?;
             let snapshot =
                 Snapshot { finality, record, head, inline_entries: Vec::new(), receipts, queues, release_nodes };
-            Ok(Export {
-                block_number,
-                base_height: resume_height.saturating_sub(1),
-                prefix: snapshot.encode_prefix(),
-                scans,
-            })
+            Ok(Export { state, base_height: resume_height.saturating_sub(1), prefix: snapshot.encode_prefix() })
         };
         self.node.runtime.run_blocking(encode_prefix).await
     }

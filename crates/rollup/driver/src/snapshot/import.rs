@@ -6,13 +6,10 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use interlane_execution::ChainState;
 use interlane_primitives::{Bytes, ChainIndex};
 use interlane_runtime::Instant;
-use parking_lot::Mutex;
 use tracing::{info, warn};
 
-use super::entries::SnapshotEntries;
 use super::sources::{Location, Source, Sources};
 use super::{Snapshot, SnapshotError, SnapshotService};
 use crate::chain::{FinalizedBlock, Halt, MAX_CHAIN_LAG, RETRY_DELAY, Recovery};
@@ -35,16 +32,12 @@ pub(crate) struct SnapshotImport<'a> {
     pub accepts_unproved: bool,
     /// Time for a peer to show that it is running.
     pub peer_timeout: Duration,
-    /// The first snapshot that is restored consumes it, and any other builds its own. It must share no arena with a
-    /// state that the chain keeps, so that whichever is dropped returns all its memory.
-    pub genesis: Option<ChainState>,
     pub recovery: &'a Recovery,
 }
 
 /// A snapshot whose state and queues match a finalized commitment.
 pub(super) struct VerifiedSnapshot {
     pub snapshot: Snapshot,
-    entries: SnapshotEntries,
     pub block: FinalizedBlock,
 }
 
@@ -53,16 +46,13 @@ impl SnapshotService {
     ///
     /// While a consumer is unreachable, nothing proves that the entries that a snapshot omits were consumed. With
     /// `import.accepts_unproved`, an entry may still be omitted if a threshold of verifiers, so also a correct one, omit it.
-    pub(crate) async fn load_snapshot(self: &Arc<Self>, import: &mut SnapshotImport<'_>) -> Result<bool, Halt> {
+    pub(crate) async fn load_snapshot(self: &Arc<Self>, import: &SnapshotImport<'_>) -> Result<bool, Halt> {
         let Some(verified) = self.find_snapshot(import).await? else { return Ok(false) };
         let result = self.install_snapshot(verified).await;
         Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
     }
 
-    async fn find_snapshot(
-        self: &Arc<Self>,
-        import: &mut SnapshotImport<'_>,
-    ) -> Result<Option<VerifiedSnapshot>, Halt> {
+    async fn find_snapshot(self: &Arc<Self>, import: &SnapshotImport<'_>) -> Result<Option<VerifiedSnapshot>, Halt> {
         let (started_at, registry, number) = (self.node.runtime.now(), self.node.get_registry(), import.number);
         let spec = &registry.chains[usize::from(self.chain.index().0)];
         let Sources { sources, covered_number, stored_signers } = self.list_sources(spec, import).await;
@@ -115,7 +105,9 @@ impl SnapshotService {
                         verifiers.extend(source.verifier);
                     }
                 }
-                Err(SnapshotError::Halt(halt)) => return Err(halt),
+                Err(SnapshotError::Storage(error)) if error.is_allocation_error() => {
+                    return Err(Halt::Allocation(error));
+                }
                 Err(error) => {
                     warn!(chain = %spec.id, %error, "skipped a source of snapshots");
                     verifiers.extend(source.verifier.filter(|_| error.is_invalid_snapshot()));
@@ -155,31 +147,19 @@ impl SnapshotService {
     async fn decode_and_verify(
         self: &Arc<Self>,
         bytes: Bytes,
-        import: &mut SnapshotImport<'_>,
+        import: &SnapshotImport<'_>,
     ) -> Result<VerifiedSnapshot, SnapshotError> {
         self.check_block_number(&bytes, import.number)?;
         let _permit = import.recovery.acquire_load_permit().await;
-        let (service, genesis) = (self.clone(), Arc::new(Mutex::new(import.genesis.take())));
-        let shared_genesis = genesis.clone();
-        let verify = move || {
-            let (snapshot, entries) = Snapshot::decode(&bytes)?;
-            let genesis = shared_genesis.lock().take();
-            service.verify_snapshot(snapshot, entries, genesis)
-        };
-        let result = import.recovery.jobs.run_job(verify).await;
-        import.genesis = genesis.lock().take();
-        result
+        let service = self.clone();
+        import.recovery.jobs.run_job(move || service.verify_snapshot(&bytes)).await
     }
 
-    /// Restores the state of `snapshot`, and checks it and the queues against the snapshot's verified record.
-    pub(super) fn verify_snapshot(
-        &self,
-        snapshot: Snapshot,
-        entries: SnapshotEntries,
-        genesis: Option<ChainState>,
-    ) -> Result<VerifiedSnapshot, SnapshotError> {
-        let genesis = genesis.map_or_else(|| self.chain.build_genesis_state(), Ok)?;
-        let block = snapshot.head.restore_block(genesis, entries.iter())?;
+    /// Loads the state of the snapshot in `bytes`, and checks it and the queues against the snapshot's verified record.
+    pub(super) fn verify_snapshot(&self, bytes: &Bytes) -> Result<VerifiedSnapshot, SnapshotError> {
+        let (snapshot, entries) = Snapshot::decode(bytes)?;
+        let expected_root = snapshot.record.record.commitment.state_root;
+        let block = self.chain.store().load_entries(&snapshot.head, || entries.iter().map(Ok), Some(expected_root))?;
         let header = block.state.header();
         if block.state.compute_report().commitment != snapshot.record.record.commitment
             || (header.number > 0 && snapshot.receipts.compute_root() != header.receipts_root)
@@ -193,7 +173,7 @@ impl SnapshotService {
         for (queue, (_, head)) in snapshot.queues.iter().zip(&heads) {
             queue.verify(self.node.network.network_id(), head)?;
         }
-        let mut verified = VerifiedSnapshot { snapshot, entries, block };
+        let mut verified = VerifiedSnapshot { snapshot, block };
         verified.retain_authentic_nodes();
         Ok(verified)
     }
@@ -219,16 +199,16 @@ impl SnapshotService {
 
     async fn install_snapshot(
         self: &Arc<Self>,
-        VerifiedSnapshot { snapshot, entries, block }: VerifiedSnapshot,
+        VerifiedSnapshot { snapshot, block }: VerifiedSnapshot,
     ) -> Result<(), SnapshotError> {
         let history = self.chain.get_history().map_err(interlane_wire::Refusal::from)?.clone();
-        let _guard = self.store.write_lock.lock().await;
+        let _guard = self.node.checkpoints.write_lock.lock().await;
         let service = self.clone();
         let write_snapshot = move || {
             let header = *block.state.header();
             // The inputs up to the replaced state may be pruned, so a backfill cannot start at the genesis.
             if service.node.config.retention.is_none() && history.get_earliest_number() == 1 {
-                service.store.save_backfill_start(service.chain.index())?;
+                service.chain.store().save_backfill_start()?;
             }
             history.import_snapshot(
                 header,
@@ -237,7 +217,8 @@ impl SnapshotService {
                 snapshot.queues,
                 &snapshot.release_nodes,
             )?;
-            service.store.replace_state(service.chain.index(), &block, entries.iter())?;
+            service.node.checkpoints.change_log.stop_recording(service.chain.index());
+            service.chain.store().replace_state(&block).map_err(crate::StorageError::from)?;
             service.chain.reset_state(block);
             info!(chain = %service.chain.id(), number = header.number, "loaded a snapshot");
             Ok(())

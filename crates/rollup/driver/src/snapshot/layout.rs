@@ -8,13 +8,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use interlane_primitives::{Bytes, Hash};
-use interlane_runtime::Entries;
+use interlane_rollup_state::{ALL_KEYS, KeyRange, StateEntries};
 use interlane_wire::storage::SnapshotDescriptor;
 
 use super::CHUNK_BYTES;
 use super::change_log::count_bytes;
 use super::format::{bound_import_bytes, encode_group, merge_groups};
-use crate::persistence::{ALL_KEYS, KeyRange};
 
 /// Bytes of ranges that are rewritten for each byte of changes. Stored changes add its reciprocal to a snapshot's size.
 const REWRITE_FACTOR: usize = 3;
@@ -66,7 +65,7 @@ impl Layout {
     pub fn append_groups(
         &mut self,
         changes: Vec<Bytes>,
-        scans: Vec<(KeyRange, Entries)>,
+        scans: Vec<(KeyRange, StateEntries)>,
     ) -> io::Result<BTreeMap<Hash, Bytes>> {
         let (changes, is_incremental) = (merge_groups(changes)?, !self.groups.is_empty());
         self.last_change_bytes = count_bytes(&changes);
@@ -136,7 +135,7 @@ mod tests {
 
             let scans = layout.remove_oldest_ranges(changes.as_deref()).into_iter().map(|range| {
                 let entries = state.range(range.clone()).map(|(key, value)| Ok((key.clone(), value.clone())));
-                (range, Box::new(Vec::from_iter(entries).into_iter()) as Entries)
+                (range, Box::new(Vec::from_iter(entries).into_iter()) as StateEntries)
             });
             let new_groups = layout.append_groups(changes.unwrap_or_default(), scans.collect()).unwrap();
             let uploaded_bytes: usize = new_groups.values().map(Bytes::len).sum();

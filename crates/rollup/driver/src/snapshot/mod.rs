@@ -24,6 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_history::{HashedReceipts, QueueSnapshot, ReleaseNodes};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Bytes, ChainIndex, ChainRecord, FinalityProof, Inclusion, NodeId, get_fault_tolerance};
+use interlane_rollup_state::StoredHead;
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -35,10 +36,9 @@ pub(crate) use self::missing_history::serve_older_history;
 pub(crate) use self::older_snapshots::OlderSnapshot;
 pub(crate) use self::upload::upload_snapshots;
 use crate::StorageError;
-use crate::chain::{ChainTracker, Halt};
+use crate::chain::ChainTracker;
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
-use crate::persistence::{StateStore, StoredHead};
 use crate::proofs::ProofService;
 
 const CHUNK_BYTES: usize = 2 * 1024 * 1024;
@@ -50,7 +50,6 @@ pub(crate) struct SnapshotService {
     node: Arc<NodeContext>,
     chain: Arc<ChainTracker>,
     proofs: Arc<ProofService>,
-    store: Arc<StateStore>,
     consumed: Arc<ConsumedCounts>,
     /// Shared by the chains of a process.
     export_permits: Arc<Semaphore>,
@@ -63,11 +62,10 @@ impl SnapshotService {
         node: Arc<NodeContext>,
         chain: Arc<ChainTracker>,
         proofs: Arc<ProofService>,
-        store: Arc<StateStore>,
         consumed: Arc<ConsumedCounts>,
         export_permits: Arc<Semaphore>,
     ) -> Self {
-        Self { node, chain, proofs, store, consumed, export_permits, peer_permits: Mutex::default() }
+        Self { node, chain, proofs, consumed, export_permits, peer_permits: Mutex::default() }
     }
 
     /// Returns how many of the chain's verifiers include a correct one.
@@ -116,10 +114,6 @@ pub(crate) enum SnapshotError {
     Upload(#[from] interlane_availability::QuorumError),
     #[error(transparent)]
     Finality(#[from] interlane_follower::VerificationError),
-    #[error(transparent)]
-    Halt(#[from] Halt),
-    #[error("no state has been stored yet")]
-    NotStored,
     #[error("the snapshot has more than {MAX_SNAPSHOT_BYTES} bytes")]
     TooLarge,
     #[error("the snapshot has more than {max_chunk_count} chunks, far more than the stored ones")]
@@ -137,7 +131,7 @@ impl SnapshotError {
     fn is_invalid_snapshot(&self) -> bool {
         matches!(
             self,
-            Self::Storage(StorageError::Restore(_))
+            Self::Storage(StorageError::Restore(_) | StorageError::WrongRoot { .. })
                 | Self::History(_)
                 | Self::Decode(_)
                 | Self::Finality(_)

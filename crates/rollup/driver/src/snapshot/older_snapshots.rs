@@ -13,7 +13,7 @@ use interlane_wire::storage::SnapshotDescriptor;
 
 use super::import::VerifiedSnapshot;
 use super::sources::{Location, has_confirmed_size, has_expected_size};
-use super::{Snapshot, SnapshotError, SnapshotService};
+use super::{SnapshotError, SnapshotService};
 use crate::chain::{BulkJobs, FinalizedBlock};
 
 /// Requests for past registries that run at one time.
@@ -88,11 +88,7 @@ impl SnapshotService {
     ) -> Result<FinalizedBlock, SnapshotError> {
         let bytes = Bytes::from(self.download_snapshot(&Location::Storage(descriptor.clone()), 0).await?);
         let (service, history) = (self.clone(), history.clone());
-        let verify = move || {
-            let (snapshot, entries) = Snapshot::decode(&bytes)?;
-            service.verify_snapshot(snapshot, entries, None)
-        };
-        let VerifiedSnapshot { snapshot, block, .. } = jobs.run_job(verify).await?;
+        let VerifiedSnapshot { snapshot, block } = jobs.run_job(move || service.verify_snapshot(&bytes)).await?;
         let insert_queues = move || history.insert_older_queues(snapshot.queues, &snapshot.release_nodes, timestamp_ms);
         self.node.runtime.run_blocking(insert_queues).await?;
         Ok(block)

@@ -12,6 +12,8 @@ use tracing::warn;
 use super::layout::Layout;
 use super::{CHUNK_BYTES, MAX_SNAPSHOT_BYTES, SnapshotError, SnapshotService};
 use crate::StorageError;
+use crate::checkpoints::Checkpoints;
+use crate::context::NodeContext;
 use crate::node::Node;
 
 /// Recorded changes of all chains that start the uploads before their interval has passed.
@@ -20,7 +22,7 @@ const MAX_PENDING_BYTES: usize = 128 << 20;
 /// Uploads the snapshots of all rollups in turn. That of an idle rollup is repeated too, because its resume height
 /// advances.
 pub(crate) async fn upload_snapshots(node: Arc<Node>) {
-    let (config, runtime, change_log) = (&node.context.config, &node.context.runtime, &node.store.change_log);
+    let NodeContext { config, runtime, checkpoints: Checkpoints { change_log, .. }, .. } = &*node.context;
     let interval =
         config.retention.map_or(config.snapshot_interval, |retention| config.snapshot_interval.min(retention / 2));
     let (mut layouts, mut started_at) = (BTreeMap::new(), runtime.now());
@@ -43,8 +45,6 @@ pub(crate) async fn upload_snapshots(node: Arc<Node>) {
             match handle.services().snapshots.upload_snapshot(previous_layouts.remove(&index).unwrap_or_default()).await
             {
                 Ok(layout) => drop(layouts.insert(index, layout)),
-                // The chain has started since the last checkpoint.
-                Err(SnapshotError::NotStored) => drop(change_log.stop_recording(index)),
                 Err(error) => {
                     warn!(chain = %handle.id(), %error, "failed to upload a snapshot");
                     change_log.stop_recording(index);
@@ -82,13 +82,14 @@ impl SnapshotService {
     async fn upload_snapshot(&self, mut layout: Layout) -> Result<Layout, SnapshotError> {
         let keeps_resolved = self.may_lack_old_inputs().await;
         let permit = self.export_permits.acquire().await;
-        let guard = self.store.write_lock.lock().await;
-        let changes = self.store.change_log.restart_recording(self.chain.index());
-        let export = self.start_export(guard, layout.remove_oldest_ranges(changes.as_deref()), keeps_resolved).await?;
-        let (chain, base_height, block_number) = (self.chain.id(), export.base_height, export.block_number);
+        let guard = self.node.checkpoints.write_lock.lock().await;
+        let changes = self.node.checkpoints.change_log.restart_recording(self.chain.index());
+        let (ranges, store) = (layout.remove_oldest_ranges(changes.as_deref()), self.chain.store().clone());
+        let export = self.start_export(guard, keeps_resolved).await?;
+        let (chain, base_height, block_number) = (self.chain.id(), export.base_height, export.state.header().number);
         let encode_chunks = move || -> Result<_, SnapshotError> {
-            let mut chunks =
-                layout.append_groups(changes.unwrap_or_default(), export.scans).map_err(StorageError::from)?;
+            let scans = store.scan_entries(&export.state, ranges)?;
+            let mut chunks = layout.append_groups(changes.unwrap_or_default(), scans).map_err(StorageError::from)?;
             // Storage nodes would prune the batches below a snapshot that no node can load.
             if export.prefix.len() as u64 + layout.sum_import_bytes() > MAX_SNAPSHOT_BYTES {
                 return Err(SnapshotError::TooLarge);

@@ -64,14 +64,13 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
             let chain = cluster.get_chain(OPERATOR, SOURCE);
             let state = chain.get_finalized_state().unwrap();
             assert!(chain.get_history().unwrap().get_earliest_number() > state.header().number);
-            // Evicted entries are read from memory until the next flush.
-            cluster.sleep_ms(200).await;
             for contract in (0..CONTRACT_COUNT).map(|nonce| cluster.wallet.address().create(nonce)) {
                 assert_eq!(state.get_storage(contract, U256::from(512)).0, U256::from(512).to_be_bytes());
             }
-            let directory = cluster.networks[OPERATOR].runtime().open_directory("scratch").unwrap();
-            let scratch_bytes = directory.read_file("state").unwrap().unwrap().len();
-            assert_eq!(scratch_bytes > 2 << 20, state_memory_bytes < usize::MAX, "{scratch_bytes} bytes");
+            // A key and its value take 64 bytes in memory.
+            let (memory_bytes, entry_bytes) =
+                (cluster.nodes[OPERATOR].count_state_memory_bytes(), CONTRACT_COUNT * 512 * 64);
+            assert_eq!(memory_bytes < entry_bytes, state_memory_bytes < usize::MAX, "{memory_bytes} bytes");
         },
     );
 }

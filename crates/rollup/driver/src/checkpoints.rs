@@ -1,0 +1,107 @@
+//! Writes the finalized blocks of all chains to the disk: first their history, then their states in one atomic commit.
+
+use std::sync::Arc;
+
+use interlane_execution::StateChanges;
+use interlane_rollup_state::ChainCheckpoint;
+use tokio::sync::Notify;
+use tracing::{error, warn};
+
+use crate::StorageError;
+use crate::node::Node;
+use crate::snapshot::ChangeLog;
+
+/// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
+const IDLE_CHECKPOINT_PERIOD: u64 = 16;
+
+/// Coordinates the checkpoints with the other users of the stored states.
+#[derive(Default)]
+pub(crate) struct Checkpoints {
+    /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
+    pub write_lock: tokio::sync::Mutex<()>,
+    pub change_log: ChangeLog,
+    requested: Notify,
+}
+
+impl Checkpoints {
+    /// Starts the next checkpoint before its interval has passed, unless one is running.
+    pub fn request_checkpoint(&self) {
+        self.requested.notify_waiters();
+    }
+}
+
+/// Runs a checkpoint at a fixed interval. After a failure, the next one covers its blocks.
+pub(crate) async fn write_checkpoints(node: Arc<Node>) {
+    let (context, mut has_failed) = (&node.context, false);
+    for checkpoint_index in 0u64.. {
+        tokio::select! {
+            biased;
+            () = context.runtime.sleep(context.config.checkpoint_interval) => {}
+            () = context.checkpoints.requested.notified(), if !has_failed => {}
+        }
+        // With retention, an old resume height could fall below what the validators keep.
+        let includes_idle_chains = context.config.retention.is_some() || checkpoint_index % IDLE_CHECKPOINT_PERIOD == 0;
+        let started_at = context.runtime.now();
+        let result = write_checkpoint(&node, includes_idle_chains).await;
+        has_failed = result.is_err();
+        if let Err(error) = result {
+            error!(%error, "failed to write a checkpoint");
+            metrics::counter!("interlane_rollup_checkpoint_failures_total").increment(1);
+        }
+        metrics::histogram!("interlane_rollup_checkpoint_seconds").record(context.runtime.now() - started_at);
+        let states = context.states.clone();
+        if let Err(error) = context.runtime.run_blocking(move || states.sweep_files()).await {
+            warn!(%error, "failed to rewrite the state's files");
+        }
+    }
+}
+
+async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Result<(), StorageError> {
+    let _guard = node.context.checkpoints.write_lock.lock().await;
+    let (mut checkpoints, mut handles, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
+    for handle in node.list_chains() {
+        let service = &handle.services().proofs;
+        proofs.extend(service.prove_changed_outbox().map(|proof| (service.clone(), proof)));
+        let progress = handle.tracker().read_progress();
+        let is_due = includes_idle_chains || !progress.unpersisted().is_empty();
+        if let Some(block) = progress.get_resume_point().filter(|_| is_due) {
+            checkpoints.push(ChainCheckpoint {
+                index: handle.index(),
+                block,
+                changes: progress.unpersisted().to_vec(),
+            });
+            handles.push(handle.clone());
+        }
+    }
+    if checkpoints.is_empty() && proofs.is_empty() {
+        return Ok(());
+    }
+    let writer = node.clone();
+    let write_all = move || {
+        // If this fails, the history's backlog stops execution, and so bounds the unsynced values too.
+        writer.context.state_history.sync()?;
+        writer.history.sync()?;
+        proofs.iter().try_for_each(|(service, proof)| service.store_outbox_proof(proof))?;
+        if !proofs.is_empty() {
+            writer.context.runtime.open_store()?.sync()?;
+        }
+        writer.context.states.write_checkpoints(&checkpoints)?;
+        for (handle, ChainCheckpoint { index, changes, .. }) in handles.iter().zip(&checkpoints) {
+            writer.context.checkpoints.change_log.record_entries(*index, || merge_changes(changes));
+            handle.tracker().update_progress(|progress| progress.mark_persisted(changes.len()));
+        }
+        Ok(())
+    };
+    node.context.runtime.run_blocking(write_all).await
+}
+
+/// Returns the last value of each key in `changes`, sorted by key.
+fn merge_changes(changes: &[Arc<StateChanges>]) -> impl Iterator<Item = (&[u8], &[u8])> {
+    // A copy of the first 8 bytes decides nearly every comparison without reading the keys, which are not in the cache.
+    let get_prefix = |key: &[u8]| u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
+    let newest_first = changes.iter().rev().flat_map(|changes| changes.iter_entries());
+    let mut entries = Vec::from_iter(newest_first.map(|(key, value)| ((get_prefix(key), key), value)));
+    entries.sort_by_key(|&(key, _)| key);
+    entries.dedup_by_key(|&mut (key, _)| key);
+    entries.into_iter().map(|((_, key), value)| (key, value))
+}

@@ -1,0 +1,215 @@
+//! What the chains of one process share: the state store, the code table and their memory budget.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_execution::StateChanges;
+use interlane_merkle::StateTrie;
+use interlane_primitives::{Bytes, ChainIndex, codec};
+use interlane_runtime::{Directory, ExitRequest, Runtime, SCAN_INTERVAL, Scan};
+use interlane_state_store::{Checkpoint, StateId, StateStore, StateStoreConfig, StoredState};
+use metrics::{counter, gauge};
+use parking_lot::Mutex;
+use tracing::error;
+
+use crate::code::{CodeTable, ReadFailureHandler};
+use crate::migration::{LegacyStates, SCRATCH_DIRECTORY};
+use crate::{FinalizedBlock, StorageError};
+
+/// The name of the state store in a data directory.
+pub const STATE_DIRECTORY: &str = "state";
+/// Version of the head record, and of the layout of records and ids. The other records are the entries of the channels.
+pub(crate) const HEAD_VERSION: u8 = 3;
+pub(crate) const HEAD_KEY: Bytes = Bytes::from_static(b"head");
+/// The memory budget divided by this is the capacity of the code cache.
+const CODE_CACHE_DIVISOR: usize = 16;
+/// A process that has not restarted this long after a failed read aborts.
+const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// What a stored state is for.
+#[derive(Clone, Copy)]
+pub(crate) enum StateSlot {
+    /// The last checkpoint of a chain.
+    Current(ChainIndex),
+    /// The state that a snapshot has replaced, up to which the chain's history is complete.
+    BackfillStart(ChainIndex),
+    /// The state of the process's one replay of older blocks. A start discards it.
+    Replay,
+}
+
+impl StateSlot {
+    const BACKFILL_OFFSET: StateId = 1 << 16;
+
+    fn to_id(self) -> StateId {
+        match self {
+            Self::Current(index) => index.0.into(),
+            Self::BackfillStart(index) => Self::BACKFILL_OFFSET + StateId::from(index.0),
+            Self::Replay => 2 * Self::BACKFILL_OFFSET,
+        }
+    }
+}
+
+/// A finalized block of one chain, with the changes since the chain's stored state.
+pub struct ChainCheckpoint {
+    pub index: ChainIndex,
+    pub block: FinalizedBlock,
+    /// Oldest first.
+    pub changes: Vec<Arc<StateChanges>>,
+}
+
+/// The stored states of all chains of a process.
+pub struct NodeStore {
+    pub(crate) data_directory: Directory,
+    pub(crate) engine: StateStore,
+    pub(crate) codes: Arc<CodeTable>,
+    pub(crate) legacy: LegacyStates,
+    /// The last committed version of each state.
+    tries: Mutex<BTreeMap<StateId, StateTrie>>,
+    /// Held by [`Self::create_state`].
+    creation_lock: Mutex<()>,
+}
+
+/// The reader cannot continue without the data. If that is damaged, the next start rebuilds it.
+fn create_failure_handler(runtime: Runtime) -> ReadFailureHandler {
+    Arc::new(move |error| {
+        error!(%error, "cannot read the stored state, so the node restarts");
+        runtime.request_exit(ExitRequest::Restart);
+        std::thread::sleep(RESTART_TIMEOUT);
+    })
+}
+
+fn create_checkpoint(slot: StateSlot, block: &FinalizedBlock, channels: BTreeMap<Bytes, Bytes>) -> Checkpoint {
+    let head = (HEAD_KEY, codec::encode_versioned(HEAD_VERSION, &block.to_head()).into());
+    Checkpoint::new(slot.to_id(), block.state.compute_trie().clone(), channels.into_iter().chain([head]).collect())
+}
+
+impl NodeStore {
+    /// Opens the states of the data directory. They keep at most `memory_bytes` of finalized data in memory.
+    pub fn open(runtime: &Runtime, memory_bytes: usize) -> Result<Self, StorageError> {
+        // The lock of this store excludes other processes from the data directory.
+        let store = runtime.open_store()?;
+        let (data_directory, legacy) = (runtime.open_data_directory()?, LegacyStates::open(store.clone())?);
+        data_directory.remove_subdirectory(SCRATCH_DIRECTORY)?;
+        let (code_bytes, on_read_failure) =
+            (memory_bytes / CODE_CACHE_DIVISOR, create_failure_handler(runtime.clone()));
+        let codes = Arc::new(CodeTable::open(&store, code_bytes, on_read_failure.clone())?);
+        let config = StateStoreConfig { on_read_failure, ..StateStoreConfig::new(memory_bytes - code_bytes) };
+        let (engine, states) = StateStore::open(runtime.open_directory(STATE_DIRECTORY)?, config)?;
+        let opened = Self {
+            data_directory,
+            engine,
+            codes,
+            legacy,
+            tries: Mutex::new(states.into_iter().map(|(id, state)| (id, state.trie)).collect()),
+            creation_lock: Mutex::default(),
+        };
+        opened.remove_replay_state()?;
+        gauge!("interlane_state_memory_limit_bytes").set(memory_bytes as f64);
+        Ok(opened)
+    }
+
+    /// Durably moves all chains of `checkpoints` forward, or none. After an error the call may be repeated.
+    pub fn write_checkpoints(&self, checkpoints: &[ChainCheckpoint]) -> io::Result<()> {
+        let convert_checkpoint = |ChainCheckpoint { index, block, changes }: &ChainCheckpoint| {
+            let channels = BTreeMap::from_iter(changes.iter().flat_map(|changes| changes.iter_channel_entries()));
+            let copy_entry = |(key, value)| (Bytes::copy_from_slice(key), Bytes::copy_from_slice(value));
+            create_checkpoint(StateSlot::Current(*index), block, channels.into_iter().map(copy_entry).collect())
+        };
+        self.commit(checkpoints.iter().map(convert_checkpoint).collect())
+    }
+
+    /// Rewrites the files that are due, which bounds the work of the next start. One task calls it after each checkpoint.
+    pub fn sweep_files(&self) -> io::Result<()> {
+        self.engine.sweep()
+    }
+
+    /// Returns the endless task that verifies the checksums of the state files, and reports damage.
+    pub fn scan_files(self: Arc<Self>, runtime: &Runtime) -> impl Future<Output = ()> + use<> {
+        let (mut scan, runtime) = (Scan::new(runtime, STATE_DIRECTORY, SCAN_INTERVAL), runtime.clone());
+        async move {
+            loop {
+                let (cursor, store) = (scan.wait_for_step().await.unwrap_or(0), self.clone());
+                match runtime.run_blocking(move || store.engine.scan_next_shard(cursor)).await {
+                    Ok(Some((cursor, byte_count))) => scan.record_step(byte_count as usize, Some(cursor)),
+                    // The directory has reported the error.
+                    Ok(None) | Err(_) => scan.record_step(0, None),
+                }
+            }
+        }
+    }
+
+    /// Stores the state of a replay of older blocks, so that its changes can leave memory.
+    pub fn write_replay_state(&self, trie: StateTrie) -> io::Result<()> {
+        self.engine.commit(vec![Checkpoint::new(StateSlot::Replay.to_id(), trie, Vec::new())])
+    }
+
+    /// Deletes what [`Self::write_replay_state`] has stored.
+    pub fn remove_replay_state(&self) -> io::Result<()> {
+        self.remove_state(StateSlot::Replay)
+    }
+
+    /// Once the history is pruned, it is no longer complete up to any backfill's start.
+    pub fn remove_backfill_starts(&self) -> io::Result<()> {
+        let ids = StateSlot::BACKFILL_OFFSET..StateSlot::Replay.to_id();
+        let indexes = Vec::from_iter(self.tries.lock().range(ids).map(|(&id, _)| ChainIndex(id as u16)));
+        indexes.into_iter().try_for_each(|index| self.remove_state(StateSlot::BackfillStart(index)))
+    }
+
+    /// Returns the memory that the budget limits. It does not block.
+    pub fn count_memory_bytes(&self) -> u64 {
+        self.engine.get_statistics().count_memory_bytes() + self.codes.count_memory_bytes() as u64
+    }
+
+    /// Sets the gauges and counters of the states. It does not block.
+    pub fn record_metrics(&self) {
+        let statistics = self.engine.get_statistics();
+        gauge!("interlane_state_memory_bytes").set(self.count_memory_bytes() as f64);
+        gauge!("interlane_state_disk_bytes").set((statistics.shard_bytes + statistics.log_bytes) as f64);
+        counter!("interlane_state_reads_total").absolute(statistics.read_count);
+        counter!("interlane_state_written_bytes_total").absolute(statistics.written_bytes);
+    }
+
+    pub(crate) fn contains_state(&self, slot: StateSlot) -> bool {
+        self.engine.get_records(slot.to_id()).is_some()
+    }
+
+    /// The caller excludes commits to `slot`.
+    pub(crate) fn get_state(&self, slot: StateSlot) -> Option<StoredState> {
+        let trie = self.tries.lock().get(&slot.to_id())?.clone();
+        Some(StoredState { trie, records: self.engine.get_records(slot.to_id())? })
+    }
+
+    /// Durably replaces the state in `slot` by `block`, whose trie has been loaded since that state.
+    pub(crate) fn replace_state(&self, slot: StateSlot, block: &FinalizedBlock) -> io::Result<()> {
+        let channels = block.state.iter_channel_entries();
+        let channels = channels.map(|(key, value)| (Bytes::copy_from_slice(key.as_ref()), value.into()));
+        self.commit(vec![create_checkpoint(slot, block, channels.collect())])
+    }
+
+    /// Like [`Self::replace_state`], unless `slot` has a state. A job can outlive the task of a chain that was reassigned.
+    pub(crate) fn create_state(&self, slot: StateSlot, block: &FinalizedBlock) -> io::Result<()> {
+        let _guard = self.creation_lock.lock();
+        if self.contains_state(slot) { Ok(()) } else { self.replace_state(slot, block) }
+    }
+
+    pub(crate) fn remove_state(&self, slot: StateSlot) -> io::Result<()> {
+        if self.contains_state(slot) {
+            self.engine.remove_state(slot.to_id())?;
+        }
+        let _trie = self.tries.lock().remove(&slot.to_id());
+        Ok(())
+    }
+
+    fn commit(&self, checkpoints: Vec<Checkpoint>) -> io::Result<()> {
+        let tries = Vec::from_iter(checkpoints.iter().map(|checkpoint| (checkpoint.id, checkpoint.trie.clone())));
+        self.codes.write_deployed_codes()?;
+        self.engine.commit(checkpoints)?;
+        for (id, trie) in tries {
+            // Freeing the previous version takes too long for the lock.
+            let _previous = self.tries.lock().insert(id, trie);
+        }
+        Ok(())
+    }
+}
