@@ -30,10 +30,9 @@ use crate::{DiskHealth, file_system::sync_parent, health::catch_panic};
 
 /// The name of a process's store in its data directory.
 pub const STORE_DIRECTORY: &str = "store";
-/// Mostly scans fill the cache, and the operating system caches the files as well.
-const MIN_CACHE_SIZE_BYTES: u64 = 16 << 20;
-/// fjall's cache has four shards per core, and a shard below 1 MB cannot hold a filter block.
-const CACHE_BYTES_PER_CORE: u64 = 4 << 20;
+/// Mostly scans fill the cache, and the operating system caches the files as well. It has up to 256 shards, each of which
+/// holds several blocks because filters and indexes are partitioned.
+const CACHE_SIZE_BYTES: u64 = 16 << 20;
 const MEMTABLE_SIZE_BYTES: u64 = 16 << 20;
 /// Bounds the journals that a restart replays. With this minimum, fjall flushes every keyspace of a journal as
 /// soon as it starts the next one.
@@ -115,9 +114,8 @@ impl Database {
 pub struct Store(pub(crate) Backend<Arc<Database>>);
 
 fn open_engine(path: &Path) -> fjall::Result<fjall::Database> {
-    let core_count = std::thread::available_parallelism().map_or(1, |count| count.get().next_power_of_two());
     fjall::Database::builder(path)
-        .cache_size(MIN_CACHE_SIZE_BYTES.max(core_count as u64 * CACHE_BYTES_PER_CORE))
+        .cache_size(CACHE_SIZE_BYTES)
         .max_journaling_size(MAX_JOURNAL_SIZE_BYTES)
         .worker_threads(BACKGROUND_THREAD_COUNT)
         .open()

@@ -130,7 +130,8 @@ fn a_replay_that_needs_a_pruned_header_ends_in_a_snapshot() {
             (request.last.height > max_pruned_height).then_some(request)
         });
         cluster.wait_for_balance(&[OPERATOR], DESTINATION, 2).await;
-        assert!(cluster.get_chain(OPERATOR, DESTINATION).get_history().unwrap().get_earliest_number() > 1);
+        // The earliest block does not show the snapshot, because a copy from the peers lowers it within milliseconds.
+        assert_eq!(cluster.get_chain(OPERATOR, DESTINATION).get_history().unwrap().get_import_count(), 1);
     });
 }
 
