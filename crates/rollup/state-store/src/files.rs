@@ -7,10 +7,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use interlane_runtime::{Directory, File, FileAdvice};
 use parking_lot::Mutex;
-use quick_cache::sync::{Cache, DefaultLifecycle};
-use quick_cache::{OptionsBuilder, Weighter};
 
 use crate::StateStoreConfig;
+use crate::bucket_cache::BucketCache;
 
 /// Names a shard file. The upper bits are the job that wrote it, and the others count that job's files.
 pub type FileId = u64;
@@ -19,33 +18,13 @@ pub type JobId = u64;
 
 const FILE_INDEX_BITS: u32 = 24;
 const SHARD_SUFFIX: &str = ".shard";
-/// The cache's own memory for a bucket, and the header of its allocation.
-const CACHE_ENTRY_OVERHEAD_BYTES: u64 = 128;
-const TYPICAL_BUCKET_BYTES: usize = 4096;
-/// Bounds the list of recently evicted buckets.
-const MAX_ESTIMATED_BUCKET_COUNT: usize = 1 << 20;
-const CACHE_LOCK_COUNT: usize = 16;
-/// The share of the buckets that were read again soon after their eviction. The rest is a queue.
-///
-/// A hit does not count as a reuse: the prefetch, the read and the update of one key would promote every bucket.
-const REUSED_BUCKET_SHARE: f64 = 0.25;
 /// Shards that are written at a time. Each takes about three times its size in memory.
 pub const WRITER_THREAD_COUNT: usize = 4;
-
-#[derive(Clone)]
-pub struct BucketWeighter;
-
-impl Weighter<(FileId, u32), Bytes> for BucketWeighter {
-    fn weight(&self, _: &(FileId, u32), bucket: &Bytes) -> u64 {
-        bucket.len() as u64 + CACHE_ENTRY_OVERHEAD_BYTES
-    }
-}
 
 pub struct Files {
     pub directory: Directory,
     pub config: StateStoreConfig,
-    /// The verified entries of buckets, by file and index.
-    pub bucket_cache: Cache<(FileId, u32), Bytes, BucketWeighter, foldhash::fast::FixedState>,
+    pub bucket_cache: BucketCache,
     /// Files that nothing in memory uses. The manifest on disk may still name them.
     pub unused_files: Mutex<Vec<FileId>>,
     pub next_job_id: AtomicU64,
@@ -55,16 +34,7 @@ pub struct Files {
 
 impl Files {
     pub fn new(directory: Directory, config: StateStoreConfig) -> Self {
-        let capacity_bytes = config.compute_bucket_cache_bytes();
-        let options = OptionsBuilder::new()
-            .shards(CACHE_LOCK_COUNT)
-            .weight_capacity(capacity_bytes as u64)
-            .estimated_items_capacity((capacity_bytes / TYPICAL_BUCKET_BYTES).min(MAX_ESTIMATED_BUCKET_COUNT))
-            .hot_allocation(REUSED_BUCKET_SHARE)
-            .build()
-            .expect("both capacities are set");
-        let bucket_cache =
-            Cache::with_options(options, BucketWeighter, Default::default(), DefaultLifecycle::default());
+        let bucket_cache = BucketCache::new(config.compute_bucket_cache_bytes());
         let (unused_files, next_job_id, read_count, written_bytes) = Default::default();
         Self { directory, config, bucket_cache, unused_files, next_job_id, read_count, written_bytes }
     }

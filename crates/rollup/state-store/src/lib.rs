@@ -17,6 +17,7 @@
 //!
 //! `journal/decisions/state-shards.md` has the alternatives and measurements.
 
+mod bucket_cache;
 mod commit;
 mod config;
 mod earlier_versions;

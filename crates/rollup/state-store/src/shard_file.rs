@@ -133,7 +133,7 @@ impl ShardFile {
         if self.get_range(index).len() == CHECKSUM_BYTES {
             return Some(Bytes::new());
         }
-        self.files.bucket_cache.peek(&(self.reference.id, index))
+        self.files.bucket_cache.get((self.reference.id, index))
     }
 
     /// Returns the encoded entries of a bucket, and caches them.

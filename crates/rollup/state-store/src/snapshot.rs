@@ -190,7 +190,7 @@ impl StoredEntries for StoredVersion {
         let snapshot = self.get_snapshot();
         let buckets = keys.iter().map(|key| snapshot.find_bucket(key)).map(|(shard, index)| (&*shard.file, index));
         let is_missing =
-            |(file, index): &(&ShardFile, u32)| !self.files.bucket_cache.contains_key(&(file.reference.id, *index));
+            |(file, index): &(&ShardFile, u32)| !self.files.bucket_cache.retain((file.reference.id, *index));
         let mut missing: Vec<_> = buckets.filter(is_missing).collect();
         missing.sort_unstable_by_key(|(file, index)| (file.reference.id, *index));
         missing.dedup_by_key(|(file, index)| (file.reference.id, *index));

@@ -134,7 +134,7 @@ impl StateStore {
         StateStoreStatistics {
             node_bytes: self.node_cache.count_resident_bytes() as u64,
             used_node_bytes: self.node_cache.count_used_bytes() as u64,
-            cache_bytes: self.files.bucket_cache.weight(),
+            cache_bytes: self.files.bucket_cache.count_used_bytes() as u64,
             read_count: self.files.read_count.load(Relaxed),
             written_bytes: self.files.written_bytes.load(Relaxed),
             ..sizes

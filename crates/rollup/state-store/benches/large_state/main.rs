@@ -30,6 +30,8 @@ use crate::system::{Usage, evict_page_cache, measure_read_rate};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+/// Those of the node, in `crates/launcher/src/allocator.rs`.
+const ALLOCATOR_OPTIONS: &str = "thp:never,narenas:4,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true";
 const UNFINALIZED_BLOCKS: usize = 10;
 const BLOCKS_PER_COMMIT: u32 = 10;
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
@@ -259,6 +261,7 @@ fn main() -> Result<()> {
     }
     let seed = rand::random::<u64>();
     let mut command = Command::new(std::env::current_exe()?);
+    command.env("_RJEM_MALLOC_CONF", ALLOCATOR_OPTIONS);
     let mut child =
         command.args(std::env::args().skip(1)).arg(format!("--child-seed={seed}")).stdout(Stdio::piped()).spawn()?;
     let mut lines = BufReader::new(child.stdout.take().context("the output is piped")?).lines().map_while(Result::ok);
