@@ -1,0 +1,69 @@
+# A node's states on the state store
+
+[The state store](state-shards.md) holds keys and values. This entry is about the rest of a node: genesis, code, snapshots, migration, reads and memory.
+
+## Problem
+
+At `639ee01` a node kept the keys that differ from the genesis in fjall, rebuilt the whole trie from them and the allocation file at each start, and evicted
+to a scratch file. `growing-state.toml` at 20,000 tx/s on 8 vCPUs showed what that costs (one run each):
+
+| Measure | Result |
+|---|---|
+| A verifier's restart under load, after 1.1, 4.5 and 8.1 million transactions | 6.8, 14.2 and 25.2 s. That is 2.6 s a million, or two hours after a day at 30,000 tx/s |
+| The same with a retention of 60 s, after 2.6 million | 9.9 s, so the state dominated it and not the history |
+| Disk for each key | 93 bytes in fjall, and 44 more in the scratch file |
+| 256 MiB for states, the scratch file evicted from the page cache every 250 ms | 5,500 of 15,000 tx/s were finalized, with a p99 of 15 s. Each miss was read alone |
+
+## Decisions
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| The genesis | Written into the store once, at the first start. A restart reads no allocation | A layer under the changes: each miss would read two places, and each start would hash it |
+| Head and channels | Records of the store, in the same log record as the keys. Only changed channels are written | fjall: two stores have no common commit, so one would need a redo log |
+| Code | fjall, read on demand through a cache of a sixteenth of the budget. New code waits in memory for the next checkpoint, and is ingested as a table | fjall's journal: a start replays it into memory, which was part of KNOWN-8. Writing only finalized code: a client can hold a state that was rolled back, so its code needs an owner. The price is that such code stays on disk |
+| Snapshot format | Unchanged: the entries that differ from the genesis. An export merges the stored state with the allocation's sorted entries | The whole state is valid in that format too, but a verifier of `lanvale.toml` would upload 24 million more keys, and nodes compare snapshots by size. A second copy of the genesis on disk doubles the state |
+| The start of a backfill | A copy, made before the history jumps to the snapshot | Renaming the replaced state is free. But the history must jump first, and a crash in between would lose the start, whose inputs may be pruned |
+| A replay of older blocks | Its own state in the store, committed every 128 blocks and deleted afterwards | In memory, it grows with the history that it replays |
+| Damage in `state/` | Only that directory is set aside | Setting `store/` and `history/` aside with it, as before, gives up a history that no peer may have |
+
+An export now reads the whole state and hashes the allocation, where it read only the changed keys. That is the cost of keeping the format, and snapshots as shards and deltas would remove it.
+
+## Migration
+
+Each chain streams its rows, merged with the genesis, into new files. The root is compared with the history's, and then one commit names the state. The keyspace goes
+when all its chains have one. Tests kill the program at every write and sync of a first start on `639ee01`'s files, and fill the disk at every third.
+
+Three ways to free the old rows were read in fjall's source:
+
+| Way | Result |
+|---|---|
+| Tombstones | They need space, and nothing writes to the keyspace afterwards to start a compaction |
+| `clear` | A keyspace without tables never counts as flushed, so it would keep every later journal |
+| `delete_keyspace` | Chosen. It deletes the file `current` first, which our own check takes for damage after a kill, so a mark outside the keyspace precedes it. It also reuses the highest id, so the code's keyspace is created first |
+
+## Reads
+
+A serial read takes about 100 µs, so a chain would make 10,000 a second. Execution already predicted the balances of its next 64 items, and the store reads those together.
+Only execution finds contract storage.
+
+| Option | Result |
+|---|---|
+| Execute the block with misses as zero, and repeat until there is none | Not built. One cold key makes the whole block run twice, and a wrong path can cost its declared gas each time |
+| Speculate on every block | Not built. A state in memory would pay for nothing |
+| After four serial reads, run only the next contract calls speculatively, and repeat those that missed | Chosen. A round ends once it has used 500,000 gas for each key that it has found |
+
+In the test of 300 calls with two dependent reads each, it leaves at most 10 of 600 reads serial.
+
+## Memory
+
+[KNOWN-8](../bugs/KNOWN-8-memory.md) had three parts, and running its tests on the new store found two more causes.
+
+| Cause | Change |
+|---|---|
+| The trie's arena never shrank | The store returns its overflow |
+| A chain evicted only while it hashed blocks. An operator that went idle after a stall kept 85 MiB against a limit of 16 | Each checkpoint replaces an idle chain's state by an evicted one |
+| fjall's cache took 4 MiB for each core, and the start's scan filled it. A restart with 48 MiB of code grew by 42 MiB | 16 MiB. The larger size dated from before its filters were partitioned |
+| Nodes kept sending an eighth of their capacity during a stall | They stop at a bound of uncommitted work |
+| A catch-up finalizes faster than checkpoints came | A checkpoint starts early, and execution waits at a million unstored keys |
+
+Pausing execution during a stall would bound it against any sender. It was not built: verifiers that pause at different blocks attest to different ones, and then never commit.
