@@ -21,7 +21,7 @@ pub struct StateStoreConfig {
     /// The memory of all states together.
     ///
     /// Two things can exceed it: the paths that have changed since the last commit, and the hashes of the buckets, which
-    /// take up to 3 bytes a key.
+    /// take about a byte a key.
     pub memory_bytes: usize,
     /// Drops each page from the operating system's cache after its use, so that a measurement shows the disk's speed.
     /// Off by default, because spare memory then saves reads (`journal/decisions/state-shards.md`).
@@ -30,7 +30,7 @@ pub struct StateStoreConfig {
     pub on_read_failure: Arc<dyn Fn(&io::Error) + Send + Sync>,
     /// A shard with more entries is split in two when it is written. At least 8.
     pub max_shard_entries: usize,
-    /// A bucket with more entries is split in eight when its shard is written. At least 8.
+    /// A bucket with more entries is split in two when its shard is written. At least 8.
     pub max_bucket_entries: usize,
 }
 
@@ -41,7 +41,7 @@ impl StateStoreConfig {
             bypass_page_cache: false,
             on_read_failure: Arc::new(|_| ()),
             max_shard_entries: 1 << 17,
-            max_bucket_entries: 256,
+            max_bucket_entries: 128,
         }
     }
 

@@ -44,7 +44,7 @@ impl StateStore {
             }
             let created = run_writers(&batch, |(id, prefix, entries)| ShardFile::create(files, *id, *prefix, entries))?;
             for ((_, prefix, entries), (file, headers)) in batch.iter().zip(created) {
-                let buckets = split_into_buckets(*prefix, entries, files.config.max_bucket_entries);
+                let buckets = split_into_buckets(entries, prefix.depth(), files.config.max_bucket_entries);
                 if builder.has_capacity_for(entries.len()) {
                     builder.push_entries(&buckets);
                 } else {

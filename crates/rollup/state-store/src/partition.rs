@@ -2,13 +2,15 @@
 
 use std::io;
 
-use interlane_merkle::{BRANCH_BITS, BRANCH_WIDTH, KeyPrefix, get_child_index};
+use interlane_merkle::{KeyPrefix, compare_state_keys, split_entries};
 use interlane_primitives::Hash;
 
 use crate::encoding::Entry;
 
-/// Marks a slot that holds the index of a node instead of a bucket.
-const NODE_FLAG: u32 = 1 << 31;
+/// The end of a shard then fits 32 bits too.
+const POSITION_BITS: usize = 31;
+/// Buckets around an interpolated index that are searched first.
+const SEARCH_RADIUS: usize = 16;
 
 /// Divides the ascending `entries`, which have `prefix`, into the largest subtrees with at most `max_entries`. The
 /// subtrees cover the prefix, so some may be empty.
@@ -35,93 +37,81 @@ pub fn split_into_shards(
     })
 }
 
-/// Divides the `entries` of the shard at `prefix` into the largest nodes of the trie with at most `max_entries`, and
-/// returns the entries and the depth of each.
-pub fn split_into_buckets(prefix: KeyPrefix, entries: &[Entry], max_entries: usize) -> Vec<(&[Entry], usize)> {
-    let (mut buckets, mut stack) = (Vec::new(), Vec::new());
-    let (root_depth, root_count) = get_roots(prefix);
-    match root_count {
-        1 => stack.push((entries, root_depth)),
-        _ => push_children(&mut stack, entries, root_depth - BRANCH_BITS, root_count),
-    }
+/// Divides the sorted `entries` of a subtree at `depth` into the largest subtrees with at most `max_entries`, and returns
+/// the entries and the depth of each.
+pub fn split_into_buckets(entries: &[Entry], depth: usize, max_entries: usize) -> Vec<(&[Entry], usize)> {
+    let (mut buckets, mut stack) = (Vec::new(), vec![(entries, depth)]);
     while let Some((entries, depth)) = stack.pop() {
         if entries.len() <= max_entries {
             buckets.push((entries, depth));
         } else {
-            push_children(&mut stack, entries, depth, BRANCH_WIDTH);
+            let (left, right) = split_entries(entries, depth);
+            stack.extend([(right, depth + 1), (left, depth + 1)]);
         }
     }
     buckets
 }
 
-/// Pushes the `child_count` children, last first, into which the branch at `depth` divides `entries`.
-fn push_children<'a>(
-    stack: &mut Vec<(&'a [Entry], usize)>,
-    mut entries: &'a [Entry],
-    depth: usize,
-    child_count: usize,
-) {
-    for index in (0..child_count).rev() {
-        let child;
-        (entries, child) =
-            entries.split_at(entries.partition_point(|(key, _)| get_child_index(key, depth) % child_count < index));
-        stack.push((child, depth + BRANCH_BITS));
-    }
-}
-
-/// Returns the depth and the number of the highest nodes of the trie that are within `prefix`.
-fn get_roots(prefix: KeyPrefix) -> (usize, usize) {
-    let depth = prefix.depth().next_multiple_of(BRANCH_BITS);
-    (depth, 1 << (depth - prefix.depth()))
-}
-
 /// Finds the bucket of a key in one shard.
-pub struct BucketIndex {
-    root_depth: usize,
-    root_count: usize,
-    /// The first node has the roots.
-    nodes: Vec<[u32; BRANCH_WIDTH]>,
+pub enum BucketIndex {
+    /// The [`POSITION_BITS`] bits after the shard's prefix of each bucket's first key, and then the end of the last.
+    Positions { shard_depth: usize, positions: Vec<u32> },
+    /// Some keys share more bits than that.
+    Prefixes(Vec<KeyPrefix>),
 }
 
 impl BucketIndex {
-    /// Indexes the result of [`split_into_buckets`], given the `depths` in it.
-    pub fn new(prefix: KeyPrefix, depths: impl Iterator<Item = usize>) -> Self {
-        let (root_depth, root_count) = get_roots(prefix);
-        let mut nodes = vec![[0; BRANCH_WIDTH]];
-        // For each level, the node and its next slot.
-        let mut path = vec![(0, 0)];
-        for (bucket_index, depth) in (0..).zip(depths) {
-            while path.last().is_some_and(|(_, slot)| *slot == BRANCH_WIDTH) {
-                path.pop();
-            }
-            loop {
-                let is_bucket = root_depth + BRANCH_BITS * (path.len() - 1) >= depth;
-                let (node, slot) = path.last_mut().expect("the buckets are within the shard");
-                nodes[*node][*slot] = if is_bucket { bucket_index } else { NODE_FLAG | nodes.len() as u32 };
-                *slot += 1;
-                if is_bucket {
-                    break;
-                }
-                path.push((nodes.len(), 0));
-                nodes.push([0; BRANCH_WIDTH]);
-            }
+    /// Indexes the result of [`split_into_buckets`] for the shard at `prefix`, given the `depths` in it.
+    pub fn new(prefix: KeyPrefix, depths: impl ExactSizeIterator<Item = usize> + Clone) -> Self {
+        let shard_depth = prefix.depth();
+        if depths.clone().all(|depth| depth - shard_depth <= POSITION_BITS) {
+            let mut positions = Vec::with_capacity(depths.len() + 1);
+            positions.push(0);
+            depths.for_each(|depth| {
+                positions.push(positions[positions.len() - 1] + (1 << (POSITION_BITS + shard_depth - depth)))
+            });
+            return Self::Positions { shard_depth, positions };
         }
-        nodes.shrink_to_fit();
-        Self { root_depth, root_count, nodes }
+        let mut first_key = *prefix.first_key();
+        let take_prefix = |depth| {
+            let prefix = KeyPrefix::new(&first_key, depth);
+            first_key = prefix.find_successor().map_or(first_key, |successor| *successor.first_key());
+            prefix
+        };
+        Self::Prefixes(depths.map(take_prefix).collect())
     }
 
     /// Returns the index and the depth of the bucket of `key`, which is in the shard.
     pub fn find_bucket(&self, key: &Hash) -> (u32, usize) {
-        let mut depth = self.root_depth;
-        let mut slot = self.nodes[0][get_child_index(key, depth.saturating_sub(BRANCH_BITS)) & (self.root_count - 1)];
-        while slot & NODE_FLAG != 0 {
-            slot = self.nodes[(slot & !NODE_FLAG) as usize][get_child_index(key, depth)];
-            depth += BRANCH_BITS;
+        match self {
+            Self::Positions { shard_depth, positions } => {
+                let mut bytes = [0; 8];
+                bytes.iter_mut().zip(&key[shard_depth / 8..]).for_each(|(byte, source)| *byte = *source);
+                let position = (u64::from_be_bytes(bytes) << (shard_depth % 8) >> (64 - POSITION_BITS)) as u32;
+                let index = find_last_position_up_to(positions, position);
+                (index as u32, shard_depth + POSITION_BITS - (positions[index + 1] - positions[index]).ilog2() as usize)
+            }
+            Self::Prefixes(prefixes) => {
+                let index = prefixes.partition_point(|prefix| compare_state_keys(prefix.first_key(), key).is_le()) - 1;
+                (index as u32, prefixes[index].depth())
+            }
         }
-        (slot, depth)
     }
 
     pub fn count_memory_bytes(&self) -> usize {
-        size_of_val(&self.nodes[..])
+        match self {
+            Self::Positions { positions, .. } => size_of_val(&positions[..]),
+            Self::Prefixes(prefixes) => size_of_val(&prefixes[..]),
+        }
     }
+}
+
+/// Keys are hashes, so an interpolation nearly always comes close, which saves most cache misses of a binary search.
+fn find_last_position_up_to(positions: &[u32], position: u32) -> usize {
+    let estimate = ((u64::from(position) * (positions.len() as u64 - 1)) >> POSITION_BITS) as usize;
+    let mut range = estimate.saturating_sub(SEARCH_RADIUS)..(estimate + SEARCH_RADIUS).min(positions.len() - 1);
+    if !(positions[range.start]..positions[range.end]).contains(&position) {
+        range = 0..positions.len();
+    }
+    range.start + positions[range].partition_point(|other| *other <= position) - 1
 }

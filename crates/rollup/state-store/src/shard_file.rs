@@ -67,7 +67,7 @@ impl ShardFile {
         prefix: KeyPrefix,
         entries: &[Entry],
     ) -> io::Result<(Self, Vec<BucketHeader>)> {
-        let buckets = split_into_buckets(prefix, entries, files.config.max_bucket_entries);
+        let buckets = split_into_buckets(entries, prefix.depth(), files.config.max_bucket_entries);
         let headers = vec![BucketHeader::default(); buckets.len()];
         let mut header = Header { first_key: *prefix.first_key(), depth: prefix.depth() as u8, buckets: headers };
         let mut bytes = codec::encode_versioned(SHARD_VERSION, &header);

@@ -59,23 +59,27 @@ impl StoredLine {
     }
 }
 
-/// Consecutive lines of one chunk: the index of the first in the upper 56 bits, and their count in the lower 8.
-///
-/// It can also be [`Self::STUB`], which has no lines.
+/// Consecutive lines of one chunk: the index of the first in the upper 48 bits, and their count in the lower 4. The bits
+/// in between describe a stub (`stubs`).
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Extent(pub u64);
 
 impl Extent {
     pub fn new(first_line: usize, line_count: usize) -> Self {
-        Self((first_line as u64) << 8 | line_count as u64)
+        Self((first_line as u64) << 16 | line_count as u64)
     }
 
     pub fn line_count(self) -> usize {
-        usize::from(self.0 as u8)
+        (self.0 & 0xf) as usize
     }
 
     pub fn first_line(self) -> usize {
-        (self.0 >> 8) as usize
+        (self.0 >> 16) as usize
+    }
+
+    /// Returns the same kind of node with the lines of `other`.
+    pub fn move_to(self, other: Self) -> Self {
+        Self(self.0 & 0xffff | other.0)
     }
 }
 
@@ -111,7 +115,7 @@ impl Arena {
         Self { regions, capacity_chunks: capacity_bytes / CHUNK_BYTES, allocator, used_line_count }
     }
 
-    /// Returns the lines of `extent`, which is not a stub.
+    /// Returns the lines of `extent`.
     #[inline]
     pub fn get_lines(&self, extent: Extent) -> &[StoredLine] {
         if extent.line_count() == 0 {
@@ -158,6 +162,7 @@ impl Arena {
         let allocator = &mut *self.allocator.lock();
         let mut total_line_count = 0;
         for extent in extents {
+            let extent = Extent::new(extent.first_line(), extent.line_count());
             allocator.allocated_count -= 1;
             total_line_count += extent.line_count();
             if self.is_in_overflow(extent) {

@@ -5,13 +5,15 @@ use std::sync::Arc;
 use interlane_primitives::Hash;
 use rayon::prelude::*;
 
-use super::arena::{Extent, Line};
+use super::arena::Extent;
 use super::hashing::hash_branch;
 use super::node::{
-    BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, NodeRef, Subtree, get_hash_index,
+    BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, NodeRef, Subtree, get_child_index,
+    group_by_child,
 };
 use super::node_cache::{MAX_EXPANSION_UTILIZATION, NodeCache};
 use super::stored::StoredEntries;
+use super::stubs::compute_branch_lines;
 use super::update::{UpdateContext, apply_changes};
 use super::versions::{FIRST_VERSION_ID, list_nodes_created_after};
 use super::{StateTrie, Version};
@@ -19,7 +21,7 @@ use super::{StateTrie, Version};
 /// An entry's own line, and about its share of the branches.
 const LINES_PER_ENTRY: usize = 2;
 
-/// Takes subtrees in key order. They cover every key, and their depths are multiples of [`BRANCH_BITS`].
+/// Takes subtrees in key order, which together cover every key.
 pub struct TrieBuilder {
     cache: Arc<NodeCache>,
     /// By depth in branches, the children of the unfinished branch above. The first level receives the root.
@@ -38,21 +40,30 @@ impl TrieBuilder {
 
     /// Adds a subtree that stays on disk. It has at least two entries, or a zero `hash` and none.
     pub fn push_stub(&mut self, depth: usize, hash: Hash) {
-        self.push_subtree(
-            depth,
-            Subtree { node: if hash.is_zero() { NodeRef::default() } else { NodeRef::STUB }, hash },
-        );
+        let (node_depth, width) = round_up_depth(depth);
+        let node = if hash.is_zero() { NodeRef::default() } else { NodeRef::new_stub(width) };
+        (0..width).for_each(|_| self.push_subtree(node_depth, Subtree { node, hash }));
     }
 
     /// Adds `subtrees` in memory. Each is given by its sorted entries, none of which is zero, and its depth.
     pub fn push_entries(&mut self, subtrees: &[(&[Entry], usize)]) {
-        let arena = &self.cache.arena;
-        let context = UpdateContext { arena, version: FIRST_VERSION_ID, stored: None };
-        let build_subtree = |&(entries, depth): &(&[Entry], usize)| match entries {
+        let mut nodes = Vec::new();
+        for &(entries, depth) in subtrees {
+            match (round_up_depth(depth), entries.first()) {
+                ((node_depth, width @ 2..), Some((key, _))) => {
+                    let first_child = get_child_index(key, node_depth - BRANCH_BITS) / width * width;
+                    let children = group_by_child(entries, node_depth - BRANCH_BITS);
+                    nodes.extend(children[first_child..][..width].iter().map(|entries| (*entries, node_depth)));
+                }
+                ((node_depth, width), _) => nodes.extend(std::iter::repeat_n((entries, node_depth), width)),
+            }
+        }
+        let context = UpdateContext { arena: &self.cache.arena, version: FIRST_VERSION_ID, stored: None };
+        let build_subtree = |(entries, depth): (&[Entry], usize)| match entries {
             [] => (depth, Subtree::default()),
             _ => (depth, apply_changes(context, NodeRef::default(), depth, entries).0),
         };
-        let subtrees: Vec<_> = subtrees.par_iter().with_min_len(64).map(build_subtree).collect();
+        let subtrees: Vec<_> = nodes.into_par_iter().with_min_len(64).map(build_subtree).collect();
         subtrees.into_iter().for_each(|(depth, subtree)| self.push_subtree(depth, subtree));
     }
 
@@ -82,22 +93,23 @@ impl TrieBuilder {
         if !children.has_multiple_entries(0, BRANCH_WIDTH) {
             return children.find_occupied_child(0, BRANCH_WIDTH).map_or(Subtree::default(), |index| subtrees[index]);
         }
-        let (mut lines, mut hashes) = ([Line::default(); BRANCH_LINES], subtrees.map(|subtree| subtree.hash));
-        lines[..FIRST_HASH_LINE].copy_from_slice(&children.to_lines());
-        for width in (0..BRANCH_BITS).map(|level| 1 << level) {
-            for index in (0..BRANCH_WIDTH).step_by(2 * width) {
-                let (left, right) = (hashes[index], hashes[index + width]);
-                lines[get_hash_index(index, width) / 2] = [left.0, right.0];
-                // Without several entries, at least one half is zero, and the other is the hash of both.
-                let is_branch = children.has_multiple_entries(index, 2 * width);
-                hashes[index] = if is_branch { hash_branch(&left, &right) } else { left | right };
-            }
-        }
+        let (arena, lines) = (&self.cache.arena, compute_branch_lines(&subtrees));
         let mut extent = Extent::new(0, BRANCH_LINES);
-        self.cache.arena.allocate_extents(std::iter::once(&mut extent));
-        self.cache.arena.get_lines(extent).iter().zip(&lines).for_each(|(stored, line)| stored.store(line));
-        Subtree { node: NodeRef { extent, created_in: FIRST_VERSION_ID }, hash: hashes[0] }
+        if children.are_all_stubs() {
+            extent = arena.fold_branch(&lines, |index| children.0[index].extent.get_width());
+        } else {
+            arena.allocate_extents(std::iter::once(&mut extent));
+            arena.get_lines(extent).iter().zip(&lines).for_each(|(stored, line)| stored.store(line));
+        }
+        let [left, right] = lines[FIRST_HASH_LINE].map(Hash::new);
+        Subtree { node: NodeRef { extent, created_in: FIRST_VERSION_ID }, hash: hash_branch(&left, &right) }
     }
+}
+
+/// Returns the depth and the number of the highest nodes within a subtree at `depth`.
+fn round_up_depth(depth: usize) -> (usize, usize) {
+    let node_depth = depth.next_multiple_of(BRANCH_BITS);
+    (node_depth, 1 << (node_depth - depth))
 }
 
 impl Drop for TrieBuilder {

@@ -32,11 +32,17 @@ impl StateEntries {
         while nodes.len() < BATCH_NODE_COUNT
             && let Some((node, prefix)) = self.stack.pop()
         {
-            if node.line_count() == 0 || (prefix.first_key() < &self.start && !prefix.contains(&self.start)) {
+            if node.is_empty() || (prefix.first_key() < &self.start && !prefix.contains(&self.start)) {
                 continue;
-            } else if node.is_branch() {
-                let children = version.get_arena().read_children(node).0.into_iter().enumerate().rev();
-                self.stack.extend(children.map(|(index, child)| (child.extent, prefix.to_child(index))));
+            } else if node.is_branch() || node.is_folded_branch() {
+                let children = version.get_arena().unfold_branch(node).0;
+                for (index, child) in children.0.into_iter().enumerate().rev() {
+                    let (width, child_prefix) = (child.extent.get_width(), prefix.to_child(index));
+                    if index.is_multiple_of(width) {
+                        let depth = child_prefix.depth() - width.ilog2() as usize;
+                        self.stack.push((child.extent, KeyPrefix::new(child_prefix.first_key(), depth)));
+                    }
+                }
             } else {
                 nodes.push((node, prefix));
             }

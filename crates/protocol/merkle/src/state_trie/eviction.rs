@@ -7,9 +7,9 @@
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use super::arena::Arena;
+use super::arena::{Arena, Extent};
 use super::lineage::StoredAncestor;
-use super::node::{BRANCH_BITS, BRANCH_WIDTH, FIRST_HASH_LINE, NodeRef};
+use super::node::{BRANCH_WIDTH, Children, FIRST_HASH_LINE, NodeRef};
 use super::prefix::KeyPrefix;
 use super::update::UpdateEffects;
 use super::versions::VersionId;
@@ -106,46 +106,76 @@ impl Evictor<'_> {
 
     fn evict_subtree(&mut self, node: NodeRef, prefix: KeyPrefix, is_in_bucket: bool, sweep: &mut Sweep) -> NodeRef {
         let line_count = node.extent.line_count();
-        if line_count == 0 || node.extent.is_stub() {
-            return node;
-        }
         sweep.remaining_lines = sweep.remaining_lines.saturating_sub(line_count);
-        let is_in_bucket = is_in_bucket || self.ancestor.entries.get_bucket_depth(prefix.first_key()) <= prefix.depth();
-        if is_in_bucket && line_count > 1 && node.created_in <= self.ancestor.id {
-            self.supersede_subtree(node, sweep);
-            return NodeRef::STUB;
-        }
-        let mut must_copy = sweep.relocates_nodes && self.arena.is_in_overflow(node.extent);
-        let mut children = node.extent.is_branch().then(|| self.arena.read_children(node.extent));
-        if let Some(children) = &mut children {
-            children.0.iter().for_each(|child| self.arena.prefetch_node(child.extent, FIRST_HASH_LINE));
-            for index in 0..BRANCH_WIDTH {
-                let child = children.0[index];
-                if child.extent.line_count() == 0 || child.extent.is_stub() {
-                    continue;
-                }
-                let child_prefix = prefix.to_child(index);
-                let positions = get_positions(&child_prefix);
-                if positions.end <= sweep.positions.start || positions.start >= sweep.positions.end {
-                    continue;
-                }
-                children.0[index] = self.evict_subtree(child, child_prefix, is_in_bucket, sweep);
-                must_copy |= children.0[index].extent != child.extent;
-                if sweep.remaining_lines == 0 && prefix.depth() + BRANCH_BITS <= POSITION_BITS {
-                    sweep.positions.end = sweep.positions.end.min(positions.end);
+        let mut must_copy = line_count > 0 && sweep.relocates_nodes && self.arena.is_in_overflow(node.extent);
+        let mut children = None;
+        if line_count > 1 && !node.extent.is_stub() {
+            let is_in_bucket = is_in_bucket || self.get_bucket_depth(&prefix) <= prefix.depth();
+            if is_in_bucket && node.created_in <= self.ancestor.id {
+                self.supersede_subtree(node, sweep);
+                return NodeRef::new_stub(1);
+            }
+            if node.extent.is_branch() {
+                let children = children.insert(self.arena.read_children(node.extent));
+                must_copy |= self.evict_children(children, prefix, is_in_bucket, sweep);
+                if children.are_all_stubs() {
+                    let folded = (!is_in_bucket).then(|| self.fold_branch(node.extent, children, prefix));
+                    return self.replace_node(node, folded);
                 }
             }
         }
-        if !must_copy {
-            return node;
+        if must_copy { self.replace_node(node, Some(self.arena.copy_node(node.extent, children))) } else { node }
+    }
+
+    /// Evicts from the `children` of the branch at `prefix`, and returns whether that has replaced any.
+    fn evict_children(
+        &mut self,
+        children: &mut Children,
+        prefix: KeyPrefix,
+        is_in_bucket: bool,
+        sweep: &mut Sweep,
+    ) -> bool {
+        let mut has_changed = false;
+        children.0.iter().for_each(|child| self.arena.prefetch_node(child.extent, FIRST_HASH_LINE));
+        for (index, child) in children.0.iter_mut().enumerate().filter(|(_, child)| child.extent.line_count() > 0) {
+            let child_prefix = prefix.to_child(index);
+            let positions = get_positions(&child_prefix);
+            if positions.end <= sweep.positions.start || positions.start >= sweep.positions.end {
+                continue;
+            }
+            let replacement = self.evict_subtree(*child, child_prefix, is_in_bucket, sweep);
+            has_changed |= std::mem::replace(child, replacement).extent != replacement.extent;
+            if sweep.remaining_lines == 0 && child_prefix.depth() <= POSITION_BITS {
+                sweep.positions.end = sweep.positions.end.min(positions.end);
+            }
         }
-        let copy = NodeRef { extent: self.arena.copy_node(node.extent, children), created_in: self.version };
+        has_changed
+    }
+
+    /// Returns a folded copy of `branch` with one stub for each bucket. Its `children` are stubs, in several buckets.
+    fn fold_branch(&self, branch: Extent, children: &Children, prefix: KeyPrefix) -> Extent {
+        self.arena.fold_branch(&self.arena.unfold_branch(branch).1, |index| {
+            let child_prefix = prefix.to_child(index);
+            // A sweep of the store can merge buckets meanwhile, so the stub may not start at a bucket's start.
+            let max_bits = (index | BRANCH_WIDTH / 2).trailing_zeros() as usize;
+            let bucket_width =
+                1 << child_prefix.depth().saturating_sub(self.get_bucket_depth(&child_prefix)).min(max_bits);
+            children.0[index].extent.get_width().max(bucket_width)
+        })
+    }
+
+    /// Supersedes `node` by `replacement`, or by a stub. It is freed at once if no other version reaches it.
+    fn replace_node(&mut self, node: NodeRef, replacement: Option<Extent>) -> NodeRef {
         if node.created_in == self.version {
             self.arena.free_extents([node.extent]);
         } else {
             self.effects.superseded.push(node);
         }
-        copy
+        replacement.map_or(NodeRef::new_stub(1), |extent| NodeRef { extent, created_in: self.version })
+    }
+
+    fn get_bucket_depth(&self, prefix: &KeyPrefix) -> usize {
+        self.ancestor.entries.get_bucket_depth(prefix.first_key())
     }
 
     /// Supersedes `node` and all nodes below it, which the stored ancestor has too.
@@ -153,7 +183,7 @@ impl Evictor<'_> {
         self.effects.superseded.push(node);
         if node.extent.is_branch() {
             for child in self.arena.read_children(node.extent).0 {
-                if child.extent.line_count() > 0 && !child.extent.is_stub() {
+                if child.extent.line_count() > 0 {
                     sweep.remaining_lines = sweep.remaining_lines.saturating_sub(child.extent.line_count());
                     self.supersede_subtree(child, sweep);
                 }

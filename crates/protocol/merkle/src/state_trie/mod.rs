@@ -23,6 +23,7 @@ mod prefix;
 mod proof;
 mod region;
 mod stored;
+mod stubs;
 mod update;
 mod versions;
 
@@ -39,7 +40,7 @@ use self::eviction::Evictor;
 pub use self::hashing::hash_subtrees;
 use self::lineage::Lineage;
 pub use self::lineage::{Fork, UnstoredChanges};
-pub use self::node::{BRANCH_BITS, BRANCH_WIDTH, get_child_index};
+pub use self::node::split_entries;
 use self::node::{Entry, Subtree};
 pub use self::node_cache::NodeCache;
 pub use self::prefix::KeyPrefix;

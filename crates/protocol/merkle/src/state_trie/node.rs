@@ -1,8 +1,8 @@
 //! The layout of trie nodes in the arena.
 //!
 //! The line count tells the kind of a node. An empty subtree has no line. A bucket has one line for each of its sorted
-//! entries, and its inner hashes are recomputed when needed. A stub stands for a subtree on disk, and has no line
-//! either. A branch holds [`BRANCH_BITS`] levels of the trie:
+//! entries, and its inner hashes are recomputed when needed. `stubs` has the nodes that stand for subtrees on
+//! disk. A branch holds [`BRANCH_BITS`] levels of the trie:
 //!
 //! | Line | Content |
 //! |---|---|
@@ -36,11 +36,6 @@ pub struct NodeRef {
     pub created_in: VersionId,
 }
 
-impl NodeRef {
-    /// Like the empty subtree it is older than every version, and so is never freed.
-    pub const STUB: Self = Self { extent: Extent::STUB, created_in: 0 };
-}
-
 /// A node with its hash.
 #[derive(Clone, Copy, Default)]
 pub struct Subtree {
@@ -49,15 +44,21 @@ pub struct Subtree {
 }
 
 impl Extent {
-    /// A subtree of at least two entries that are the same as in the stored ancestor of the version.
-    pub const STUB: Self = Self(u8::MAX as u64);
-
-    #[inline]
-    pub fn is_stub(self) -> bool {
-        self == Self::STUB
+    /// Returns the number of entries if that is 0 or 1, and otherwise more.
+    fn estimate_entry_count(self) -> usize {
+        usize::from(self.0 as u8)
     }
 
-    /// Returns whether the node is a branch, which has at least two entries below it.
+    pub fn is_empty(self) -> bool {
+        self.estimate_entry_count() == 0
+    }
+
+    /// Returns whether the node is a bucket with one entry.
+    pub fn is_leaf(self) -> bool {
+        self.estimate_entry_count() == 1
+    }
+
+    /// Returns whether the node is a branch that is not folded. It has at least two entries below it.
     pub fn is_branch(self) -> bool {
         self.line_count() == BRANCH_LINES
     }
@@ -75,12 +76,13 @@ impl Children {
 
     /// Returns whether the `width` children from `first_child` have more than one entry in total.
     pub fn has_multiple_entries(&self, first_child: usize, width: usize) -> bool {
-        self.0[first_child..first_child + width].iter().map(|child| child.extent.line_count()).sum::<usize>() > 1
+        self.0[first_child..first_child + width].iter().map(|child| child.extent.estimate_entry_count()).sum::<usize>()
+            > 1
     }
 
     /// Returns the index of the first of the `width` children from `first_child` that is not empty.
     pub fn find_occupied_child(&self, first_child: usize, width: usize) -> Option<usize> {
-        (first_child..first_child + width).find(|&index| self.0[index].extent.line_count() > 0)
+        (first_child..first_child + width).find(|&index| !self.0[index].extent.is_empty())
     }
 }
 
@@ -126,7 +128,7 @@ impl Arena {
         let kept_lines = &self.get_lines(node)[children.map_or(0, |_| FIRST_HASH_LINE)..];
         let lines = children.into_iter().flat_map(Children::to_lines).chain(kept_lines.iter().map(StoredLine::load));
         self.get_lines(copy).iter().zip(lines).for_each(|(stored, line)| stored.store(&line));
-        copy
+        node.move_to(copy)
     }
 
     /// Starts to load a whole bucket, or the first `branch_line_count` lines of a branch, into the CPU's cache.

@@ -39,14 +39,14 @@ pub fn verify_state_proof(root: Hash, key: &Hash, proof: &StateProof) -> Result<
 pub(super) fn build_proof(version: &Version, key: &Hash) -> io::Result<StateProof> {
     let (arena, mut node) = (version.get_arena(), version.root.node.extent);
     let mut siblings = Vec::new();
-    while node.is_branch() {
-        let children = arena.read_children(node);
+    while node.is_branch() || node.is_folded_branch() {
+        let (children, lines) = arena.unfold_branch(node);
         let child_index = get_child_index(key, siblings.len());
         let (mut first_child, mut width) = (0, 1 << BRANCH_BITS);
-        while width > 1 && children.has_multiple_entries(first_child, width) {
+        while width > children.0[child_index].extent.get_width() && children.has_multiple_entries(first_child, width) {
             width /= 2;
             first_child += child_index & width;
-            siblings.push(arena.read_hash(node, get_hash_index(first_child ^ width, width)));
+            siblings.push(Hash::new(lines.as_flattened()[get_hash_index(first_child ^ width, width)]));
         }
         node = children.0[children.find_occupied_child(first_child, width).unwrap_or(first_child)].extent;
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use interlane_primitives::Hash;
 
 use super::lineage::UnstoredChanges;
-use super::node::{BRANCH_BITS, BRANCH_LINES, Entry, get_child_index, get_hash_index};
+use super::node::{BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Entry, get_child_index, get_hash_index};
 use super::prefix::KeyPrefix;
 use super::proof::hash_entries;
 use super::{StateTrie, Version};
@@ -61,7 +61,7 @@ impl StateTrie {
         self.0.family.cache.clock.allow_revolution();
     }
 
-    /// Returns the root of the subtree at each of `prefixes`, whose depths are multiples of [`BRANCH_BITS`].
+    /// Returns the root of the subtree at each of `prefixes`.
     pub fn read_subtree_roots(&self, prefixes: &[KeyPrefix]) -> io::Result<Vec<SubtreeRoot>> {
         let mut roots = Vec::with_capacity(prefixes.len());
         for prefixes in prefixes.chunks(PREFETCHED_PATH_COUNT) {
@@ -77,20 +77,24 @@ impl StateTrie {
 
 impl Version {
     fn read_subtree_root(&self, prefix: KeyPrefix) -> io::Result<SubtreeRoot> {
-        assert!(prefix.depth().is_multiple_of(BRANCH_BITS), "no node has the depth {}", prefix.depth());
         let (arena, key) = (self.get_arena(), prefix.first_key());
-        let (mut node, mut hash) = (self.root.node.extent, self.root.hash);
-        for depth in (0..prefix.depth()).step_by(BRANCH_BITS) {
-            if !node.is_branch() {
-                let entries = self.read_entries(node, prefix)?;
-                let entries = prefix.select_entries(&entries);
-                return Ok(SubtreeRoot { hash: hash_entries(entries, prefix.depth()), is_leaf: entries.len() == 1 });
-            }
-            if depth + BRANCH_BITS == prefix.depth() {
-                hash = arena.read_hash(node, get_hash_index(get_child_index(key, depth), 1));
-            }
-            node = arena.find_child(node, key, depth);
+        let (mut node, mut depth) = (self.root.node.extent, 0);
+        if prefix.depth() == 0 {
+            return Ok(SubtreeRoot { hash: self.root.hash, is_leaf: node.is_leaf() });
         }
-        Ok(SubtreeRoot { hash, is_leaf: node.line_count() == 1 })
+        while node.is_branch() {
+            let child = arena.find_child(node, key, depth);
+            let width = BRANCH_WIDTH >> (prefix.depth() - depth).min(BRANCH_BITS + 1);
+            if width >= child.get_width() {
+                let first_child = get_child_index(key, depth);
+                let hash = arena.read_hash(node, get_hash_index(first_child, width));
+                let is_leaf = !hash.is_zero() && !arena.read_children(node).has_multiple_entries(first_child, width);
+                return Ok(SubtreeRoot { hash, is_leaf });
+            }
+            (node, depth) = (child, depth + BRANCH_BITS);
+        }
+        let entries = self.read_entries(node, prefix)?;
+        let entries = prefix.select_entries(&entries);
+        Ok(SubtreeRoot { hash: hash_entries(entries, prefix.depth()), is_leaf: entries.len() == 1 })
     }
 }

@@ -27,7 +27,7 @@ const MAX_STAGED_CHANGES: usize = 128;
 /// waking the rayon pool would add much to their CPU time.
 const MIN_PARALLEL_CHANGES: usize = 16_384;
 /// Like [`MAX_STAGED_CHANGES`], for changes below stubs. Each of them stages the entries of its whole stub.
-const MAX_STAGED_MISSES: usize = 16;
+const MAX_STAGED_MISSES: usize = 32;
 /// Like [`MIN_PARALLEL_CHANGES`], for changes below stubs, each of which takes ten times as long.
 const MIN_PARALLEL_MISSES: usize = 512;
 /// Changes from which the share below stubs is estimated.
@@ -175,9 +175,9 @@ impl Updater<'_> {
 
     fn stage_node(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
         if node.extent.is_stub() {
-            return self.stage_stub(depth, changes);
+            return self.stage_stub(node, depth, changes);
         }
-        let is_empty = node.extent.line_count() == 0;
+        let is_empty = node.extent.is_empty();
         if !is_empty {
             self.effects.superseded.push(node);
         }
@@ -204,32 +204,76 @@ impl Updater<'_> {
         }
     }
 
+    /// Applies `changes` to a stub of width 1, or to a folded branch.
     #[cold]
-    fn stage_stub(&mut self, depth: usize, changes: &[Entry]) -> NewSubtree {
-        let UpdateContext { arena, stored, .. } = self.context;
-        let stored = stored.expect("only a stored trie has stubs");
+    fn stage_stub(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
+        if node.extent.is_folded_branch() {
+            self.effects.superseded.push(node);
+            let (mut children, lines) = self.context.arena.unfold_branch(node.extent);
+            let changed = self.update_children(&mut children, depth, changes);
+            return self.stage_parent(lines[FIRST_HASH_LINE..].iter().copied(), children, changed);
+        }
+        let entries = self.read_changed_entries(depth, changes);
+        let subtree = self.stage_stored_entries(&entries, depth, changes);
+        self.staging.merged_entries = entries;
+        subtree
+    }
+
+    /// Applies the changes in `groups` to the wide stubs among the `children` of a branch at `depth`. Each child that one
+    /// of those stubs spans is then a node of its own.
+    #[cold]
+    fn stage_wide_stubs(
+        &mut self,
+        children: &Children,
+        depth: usize,
+        changes: &[Entry],
+    ) -> [Option<NewSubtree>; BRANCH_WIDTH] {
+        let mut changed = [None; BRANCH_WIDTH];
+        for (key, _) in changes {
+            let child_index = get_child_index(key, depth);
+            let width = children.0[child_index].extent.get_width();
+            if width == 1 || changed[child_index].is_some() {
+                continue;
+            }
+            let stub_depth = depth + BRANCH_BITS - width.ilog2() as usize;
+            let changes = KeyPrefix::new(key, stub_depth).select_entries(changes);
+            let entries = self.read_changed_entries(stub_depth, changes);
+            let (entry_groups, change_groups) = (group_by_child(&entries, depth), group_by_child(changes, depth));
+            for index in (child_index / width * width..).take(width) {
+                changed[index] =
+                    Some(self.stage_stored_entries(entry_groups[index], depth + BRANCH_BITS, change_groups[index]));
+            }
+            self.staging.merged_entries = entries;
+        }
+        changed
+    }
+
+    /// Returns the stored entries of the subtree at `depth` that has `changes`, after those.
+    fn read_changed_entries(&mut self, depth: usize, changes: &[Entry]) -> Vec<Entry> {
+        let stored = self.context.stored.expect("only a stored trie has stubs");
         let Staging { stored_entries, merged_entries, .. } = &mut self.staging;
         if let Err(error) = stored.read_entries(KeyPrefix::new(&changes[0].0, depth), stored_entries) {
             self.effects.error = Some(error);
             stored_entries.clear();
         }
-        let mut entries = std::mem::take(merged_entries);
-        merge_entries(stored_entries.drain(..), changes, &mut entries);
-        let subtree = if changes.len() > MAX_STAGED_CHANGES || arena.compute_utilization(0) < MAX_EXPANSION_UTILIZATION
-        {
-            self.stage_entries(&entries, depth)
+        merge_entries(stored_entries.drain(..), changes, merged_entries);
+        std::mem::take(merged_entries)
+    }
+
+    /// Stages the stored `entries` after `changes`: all of them if the arena has room.
+    fn stage_stored_entries(&mut self, entries: &[Entry], depth: usize, changes: &[Entry]) -> NewSubtree {
+        if changes.len() > MAX_STAGED_CHANGES || self.context.arena.compute_utilization(0) < MAX_EXPANSION_UTILIZATION {
+            self.stage_entries(entries, depth)
         } else {
-            self.stage_changed_paths(&entries, depth, changes)
-        };
-        self.staging.merged_entries = entries;
-        subtree
+            self.stage_changed_paths(entries, depth, changes)
+        }
     }
 
     /// Like [`Self::stage_entries`] for the stored entries after `changes`, with a stub for each unchanged subtree.
     fn stage_changed_paths(&mut self, entries: &[Entry], depth: usize, changes: &[Entry]) -> NewSubtree {
         if changes.is_empty() && entries.len() > 1 {
             let hash = self.staging.graph.add_entries(entries, depth);
-            return NewSubtree { node: NodeRef::STUB, staged_index: None, hash };
+            return NewSubtree { node: NodeRef::new_stub(1), staged_index: None, hash };
         }
         if entries.len() <= MAX_BUCKET_ENTRIES {
             return self.stage_entries(entries, depth);
@@ -240,7 +284,7 @@ impl Updater<'_> {
                 .then(|| self.stage_changed_paths(entries[index], depth + BRANCH_BITS, changes[index]))
         });
         let children = Children(changed.map(|child| child.map_or(NodeRef::default(), |child| child.node)));
-        self.stage_parent(Extent::default(), children, changed)
+        self.stage_parent(std::iter::empty(), children, changed)
     }
 
     /// Applies `changes` to `old_branch`, which may be the empty subtree.
@@ -248,32 +292,33 @@ impl Updater<'_> {
         let arena = self.context.arena;
         let mut children = if old_branch.is_branch() { arena.read_children(old_branch) } else { Children::default() };
         let changed = self.update_children(&mut children, depth, changes);
-        self.stage_parent(old_branch, children, changed)
+        let old_hashes = arena.get_lines(old_branch).iter().skip(FIRST_HASH_LINE).map(StoredLine::load);
+        self.stage_parent(old_hashes, children, changed)
     }
 
-    /// Stages the replacement of `old_branch`, which has `children` now.
+    /// Stages a branch with `children`. `old_hashes` are the lines of hashes of the branch that it replaces, if any.
     #[inline]
     fn stage_parent(
         &mut self,
-        old_branch: Extent,
+        mut old_hashes: impl Iterator<Item = Line>,
         children: Children,
         changed: [Option<NewSubtree>; BRANCH_WIDTH],
     ) -> NewSubtree {
-        let arena = self.context.arena;
         if !children.has_multiple_entries(0, BRANCH_WIDTH) {
             // A single entry has the same hash at every depth, so its bucket replaces the branch.
             let Some(index) = children.find_occupied_child(0, BRANCH_WIDTH) else {
                 return self.wrap_allocated(Subtree::default());
             };
             return changed[index].unwrap_or_else(|| {
-                let hash = arena.read_hash(old_branch, get_hash_index(index, 1));
+                let line = old_hashes.nth(get_hash_index(index, 1) / 2 - FIRST_HASH_LINE);
+                let hash = Hash::new(line.expect("an unchanged child had a parent")[index % 2]);
                 self.wrap_allocated(Subtree { node: children.0[index], hash })
             });
         }
         let Staging { graph, nodes, .. } = &mut self.staging;
         let first_line = graph.lines.len();
         graph.lines.extend(children.to_lines());
-        graph.lines.extend(arena.get_lines(old_branch).iter().skip(FIRST_HASH_LINE).map(StoredLine::load));
+        graph.lines.extend(old_hashes);
         graph.lines.resize(first_line + BRANCH_LINES, Line::default());
         for (child_index, child) in changed.iter().enumerate() {
             if let Some(staged_index) = child.and_then(|child| child.staged_index) {
@@ -291,9 +336,17 @@ impl Updater<'_> {
         depth: usize,
         changes: &[Entry],
     ) -> [Option<NewSubtree>; BRANCH_WIDTH] {
-        let (groups, depth) = (group_by_child(changes, depth), depth + BRANCH_BITS);
-        let indexes = (0..BRANCH_WIDTH).filter(|&index| !groups[index].is_empty());
-        let mut changed = [None; BRANCH_WIDTH];
+        let groups = group_by_child(changes, depth);
+        let is_wide = |index: usize| children.0[index].extent.get_width() > 1;
+        let changed_indexes = (0..BRANCH_WIDTH).filter(|&index| !groups[index].is_empty());
+        let has_wide_stub = changed_indexes.clone().any(is_wide);
+        let (indexes, mut changed) = (changed_indexes.filter(|&index| !is_wide(index)), [None; BRANCH_WIDTH]);
+        if has_wide_stub {
+            // Not empty, so that no subtree below is finished apart from the staged ones.
+            self.staging.graph.lines.push(Line::default());
+            changed = self.stage_wide_stubs(children, depth, changes);
+        }
+        let depth = depth + BRANCH_BITS;
         // A bucket that splits adds its own entries to the changes, and its siblings can be staged already.
         if changes.len() <= self.max_staged_changes || !self.staging.graph.lines.is_empty() {
             indexes.for_each(|index| changed[index] = Some(self.stage_node(children.0[index], depth, groups[index])));

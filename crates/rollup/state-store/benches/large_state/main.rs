@@ -180,8 +180,9 @@ fn run_blocks(options: &'static Options, seed: u64) -> Result<()> {
         };
         let ((block_number, keys), parent) = (blocks.recv()?, &unfinalized[0].0);
         end_phase(0);
-        // Like execution, which prefetches once more. A sweep may have replaced a file since the first time.
-        for key in keys.chunks(256).inspect(|keys| parent.prefetch(keys)).flatten() {
+        // A few buckets are missing, because an eviction or a sweep has come after the first prefetch.
+        parent.prefetch(&keys);
+        for key in &keys {
             let value = parent.try_get(key)?;
             let is_new = matches!(options.distribution, Distribution::Insert);
             let written_in = parse_value(key, &value).or((is_new && value.is_zero()).then_some(0));

@@ -199,7 +199,7 @@ fn keys_with_one_prefix_split_their_bucket_and_shard() {
         let (store, states) = open_store(simulation, &StateStoreConfig::new(6 * MIB)).unwrap();
         let initial_bytes = store.get_statistics().cache_bytes;
         assert_eq!(states[&0].trie.get(&changes[0].0), changes[0].1);
-        assert!(store.get_statistics().cache_bytes - initial_bytes < 256 * 65);
+        assert!(store.get_statistics().cache_bytes - initial_bytes < 128 * 65);
         assert_entries(&states[&0].trie, &entries, &[changes[1].0, derive_key(0)]);
     });
 }

@@ -74,7 +74,7 @@ fn run_random_operations(seed: u64) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let draw_config = |rng: &mut StdRng| StateStoreConfig {
             max_shard_entries: *[8, 100, 1_000].choose(rng).unwrap(),
-            max_bucket_entries: *[8, 20, 256].choose(rng).unwrap(),
+            max_bucket_entries: *[8, 20, 128].choose(rng).unwrap(),
             ..StateStoreConfig::new(*[0, 0, MIB / 2, usize::MAX].choose(rng).unwrap())
         };
         let mut chains = Vec::from_iter((0..STATE_COUNT).map(|_| Chain::default()));
