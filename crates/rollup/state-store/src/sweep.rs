@@ -21,9 +21,11 @@ const FILE_COST_BYTES: u64 = 64 << 10;
 const MAX_REWRITE_COUNT: usize = 32;
 
 impl StateStore {
-    /// Rewrites the shards that are due, trims the log, and deletes the files that nothing uses. Call it after each
+    /// Rewrites the shards that are due, trims the log, and frees the files and the memory that nothing uses.
+    /// Call it after each
     /// commit: its work is in proportion to theirs, and is usually none. An error loses nothing.
     pub fn sweep(&self) -> io::Result<()> {
+        self.node_cache.release_memory();
         let writer = &mut *self.writer.lock();
         let result = self.run_sweep(writer);
         // On a full disk, the files of a failed rewrite would take the space that commits need.

@@ -105,7 +105,7 @@ struct Allocator {
     released_chunks: Vec<usize>,
     allocated_count: usize,
     overflow_line_count: usize,
-    /// Whether an allocation has used `overflow_space` since [`Arena::reclaim_memory`].
+    /// Whether an allocation has used `overflow_space` since `free_space` was last defragmented.
     has_overflowed: bool,
 }
 
@@ -181,25 +181,30 @@ impl Arena {
         self.allocator.lock().free_space.merge_surplus(retained_count, usize::MAX);
     }
 
-    /// Defragments an arena that has exceeded its capacity, and releases its empty overflow chunks. Returns whether
-    /// any overflow chunk holds a node.
+    /// Does a bounded part of defragmenting an arena that has exceeded its capacity, and releases its empty overflow
+    /// chunks. Returns whether another call would do more.
     pub fn reclaim_memory(&self) -> bool {
         let allocator = &mut *self.allocator.lock();
         if allocator.chunk_count <= self.capacity_chunks {
             return false;
         }
         let retained_count = self.count_used_lines() / LINES_PER_RETAINED_EXTENT;
-        if std::mem::take(&mut allocator.has_overflowed) {
-            allocator.free_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
+        if allocator.has_overflowed {
+            allocator.has_overflowed = allocator.free_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
         }
         let retained_count = if self.compute_utilization(0) < 1.0 { 0 } else { 8 * retained_count };
-        allocator.overflow_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
+        let has_surplus = allocator.overflow_space.merge_surplus(retained_count, MAX_MERGED_EXTENTS);
         while let Some(first_line) = allocator.overflow_space.remove_empty_chunk() {
             let offset = first_line % REGION_LINES;
             self.regions[first_line / REGION_LINES].release_lines(offset..offset + CHUNK_STRIDE);
             allocator.released_chunks.push(first_line);
         }
-        allocator.overflow_line_count > 0
+        has_surplus || allocator.has_overflowed
+    }
+
+    /// Returns whether any overflow chunk holds a node.
+    pub fn has_overflow(&self) -> bool {
+        self.allocator.lock().overflow_line_count > 0
     }
 
     /// Returns whether `extent`, which has lines, is beyond the capacity.

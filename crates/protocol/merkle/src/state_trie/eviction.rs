@@ -10,6 +10,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use super::arena::{Arena, Extent};
 use super::lineage::StoredAncestor;
 use super::node::{BRANCH_WIDTH, Children, FIRST_HASH_LINE, NodeRef};
+use super::node_cache::MAX_EXPANSION_UTILIZATION;
 use super::prefix::KeyPrefix;
 use super::update::UpdateEffects;
 use super::versions::VersionId;
@@ -27,6 +28,8 @@ const MAX_EVICTION_RATIO: usize = 16;
 const UPDATES_PER_OVERFLOW_REVOLUTION: u64 = 256;
 /// Lines that an update may visit beyond its share of [`MAX_EVICTION_RATIO`]. They take about a millisecond.
 const BASE_QUOTA_LINES: usize = 1 << 15;
+/// Lines that an eviction without an update may visit, which are 256 MiB.
+const IDLE_QUOTA_LINES: usize = 1 << 22;
 
 /// A position in the key space that only advances. It counts the revolutions above [`POSITION_BITS`], and wraps.
 #[derive(Default)]
@@ -66,13 +69,17 @@ pub struct Evictor<'a> {
 struct Sweep {
     positions: Range<u64>,
     remaining_lines: usize,
+    /// Otherwise only nodes in overflow chunks are evicted.
+    evicts_all: bool,
+    /// Whether nodes that cannot be evicted move out of overflow chunks.
     relocates_nodes: bool,
 }
 
 impl Evictor<'_> {
     /// Advances the clock for the update, and follows it from `hand`. Returns the replacements of `root` and `hand`.
-    pub fn evict_nodes(mut self, root: NodeRef, hand: u64) -> (NodeRef, u64) {
-        let (utilization, has_overflow) = (self.arena.compute_utilization(0), self.arena.reclaim_memory());
+    pub fn evict_after_update(self, root: NodeRef, hand: u64) -> (NodeRef, u64) {
+        self.arena.reclaim_memory();
+        let (utilization, has_overflow) = (self.arena.compute_utilization(0), self.arena.has_overflow());
         let mut growth = 0;
         if utilization > MIN_EVICTION_UTILIZATION || has_overflow {
             let replaced_line_count = self.effects.superseded.iter().map(|node| node.extent.line_count()).sum();
@@ -84,13 +91,23 @@ impl Evictor<'_> {
             let min_distance = if has_overflow { REVOLUTION / UPDATES_PER_OVERFLOW_REVOLUTION } else { 0 };
             self.clock.advance_hand(((fraction * REVOLUTION as f64) as u64).max(min_distance));
         }
-        let clock_hand = self.clock.get_hand();
-        let mut lag = clock_hand.wrapping_sub(hand).min(REVOLUTION);
-        let mut root = root;
+        self.follow_clock(root, hand, 0, BASE_QUOTA_LINES + 2 * MAX_EVICTION_RATIO * growth)
+    }
+
+    /// Like [`Self::evict_after_update`] for a trie without updates. While the arena overflows, it sweeps all keys.
+    pub fn evict_while_idle(self, root: NodeRef, hand: u64) -> (NodeRef, u64) {
+        let min_distance = if self.arena.has_overflow() { REVOLUTION } else { 0 };
+        self.follow_clock(root, hand, min_distance, IDLE_QUOTA_LINES)
+    }
+
+    fn follow_clock(mut self, mut root: NodeRef, hand: u64, min_distance: u64, quota_lines: usize) -> (NodeRef, u64) {
+        let (clock_hand, utilization) = (self.clock.get_hand(), self.arena.compute_utilization(0));
+        let mut lag = clock_hand.wrapping_sub(hand).clamp(min_distance, REVOLUTION);
         let mut sweep = Sweep {
             positions: 0..0,
-            remaining_lines: BASE_QUOTA_LINES + 2 * MAX_EVICTION_RATIO * growth,
-            relocates_nodes: has_overflow && utilization < MAX_RELOCATION_UTILIZATION,
+            remaining_lines: quota_lines,
+            evicts_all: utilization > MAX_EXPANSION_UTILIZATION,
+            relocates_nodes: utilization < MAX_RELOCATION_UTILIZATION,
         };
         // A trie that is more than a revolution behind continues where it stopped, so that it skips no part.
         while lag > 0 && sweep.remaining_lines > 0 {
@@ -107,11 +124,12 @@ impl Evictor<'_> {
     fn evict_subtree(&mut self, node: NodeRef, prefix: KeyPrefix, is_in_bucket: bool, sweep: &mut Sweep) -> NodeRef {
         let line_count = node.extent.line_count();
         sweep.remaining_lines = sweep.remaining_lines.saturating_sub(line_count);
-        let mut must_copy = line_count > 0 && sweep.relocates_nodes && self.arena.is_in_overflow(node.extent);
+        let is_in_overflow = line_count > 0 && self.arena.is_in_overflow(node.extent);
+        let mut must_copy = is_in_overflow && sweep.relocates_nodes;
         let mut children = None;
         if line_count > 1 && !node.extent.is_stub() {
             let is_in_bucket = is_in_bucket || self.get_bucket_depth(&prefix) <= prefix.depth();
-            if is_in_bucket && node.created_in <= self.ancestor.id {
+            if is_in_bucket && node.created_in <= self.ancestor.id && (sweep.evicts_all || is_in_overflow) {
                 self.supersede_subtree(node, sweep);
                 return NodeRef::new_stub(1);
             }

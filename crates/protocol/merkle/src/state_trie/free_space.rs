@@ -68,7 +68,8 @@ impl FreeSpace {
     }
 
     /// Merges up to `max_merged_count` extents of each size into runs, but leaves `retained_count` in each free list.
-    pub fn merge_surplus(&mut self, retained_count: usize, max_merged_count: usize) {
+    /// Returns whether a surplus remains.
+    pub fn merge_surplus(&mut self, retained_count: usize, max_merged_count: usize) -> bool {
         let mut surplus = Vec::new();
         for list in &mut self.free_lists {
             let merged_count = list.len().saturating_sub(retained_count).min(max_merged_count);
@@ -80,6 +81,7 @@ impl FreeSpace {
         for extents in surplus.chunk_by(|left, right| get_end(left) == right.first_line()) {
             self.insert_run(extents[0].first_line()..get_end(&extents[extents.len() - 1]));
         }
+        self.free_lists.iter().any(|list| list.len() > retained_count)
     }
 
     fn insert_run(&mut self, mut run: Range<usize>) {

@@ -29,6 +29,7 @@ mod versions;
 
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use interlane_primitives::Hash;
 use parking_lot::Mutex;
@@ -41,12 +42,12 @@ pub use self::hashing::hash_subtrees;
 use self::lineage::Lineage;
 pub use self::lineage::{Fork, UnstoredChanges};
 pub use self::node::split_entries;
-use self::node::{Entry, Subtree};
+use self::node::{Entry, NodeRef, Subtree};
 pub use self::node_cache::NodeCache;
 pub use self::prefix::KeyPrefix;
 pub use self::proof::{StateProof, verify_state_proof};
 pub use self::stored::{StoredEntries, SubtreeRoot};
-use self::update::UpdateContext;
+use self::update::{UpdateContext, UpdateEffects};
 pub use self::update::{compare_state_keys, normalize_changes};
 use self::versions::{FIRST_VERSION_ID, VersionId, VersionTree};
 
@@ -74,7 +75,7 @@ struct Version {
     /// `None` if the trie is only in memory.
     lineage: Option<Lineage>,
     /// The position of the cache's clock up to which this version and its ancestors have evicted.
-    eviction_hand: u64,
+    eviction_hand: AtomicU64,
 }
 
 /// What all versions derived from one first version share.
@@ -136,23 +137,51 @@ impl StateTrie {
             return Ok(self.clone());
         }
         update::normalize_changes(&mut changes);
-        let (parent, family) = (&*self.0, self.0.family.clone());
-        let NodeCache { arena, clock } = &*family.cache;
-        let id = family.versions.lock().reserve_id();
+        let (parent, NodeCache { arena, clock }) = (&*self.0, &*self.0.family.cache);
+        let id = parent.family.versions.lock().reserve_id();
         let ancestor = parent.lineage.as_ref().map(Lineage::find_stored_ancestor);
         let stored = ancestor.as_ref().map(|ancestor| &*ancestor.entries);
         let context = UpdateContext { arena, version: id, stored };
         let (mut root, mut effects) = update::apply_changes(context, parent.root.node, 0, &changes);
-        let mut eviction_hand = parent.eviction_hand;
+        let mut hand = parent.eviction_hand.load(Relaxed);
         if let Some(ancestor) = &ancestor {
             let evictor = Evictor { arena, clock, version: id, ancestor, effects: &mut effects };
-            (root.node, eviction_hand) = evictor.evict_nodes(root.node, eviction_hand);
+            (root.node, hand) = evictor.evict_after_update(root.node, hand);
         }
-        family.versions.lock().insert(id, Some(parent.id), root.node, effects.superseded);
-        let lineage = parent.lineage.as_ref().map(|lineage| lineage.create_child(id, changes));
         // After an error, dropping the version frees its nodes.
-        let trie = Self(Arc::new(Version { family, id, root, lineage, eviction_hand }));
+        let trie = self.create_child(id, root, effects.superseded, changes, hand);
         effects.error.map_or(Ok(trie), Err)
+    }
+
+    /// Returns a version with the same entries and fewer nodes, if the cache needs memory that this one can give up.
+    ///
+    /// Updates evict by themselves, so it is for a trie that has none: call it now and then, and replace `self` by the
+    /// result. It takes constant time while the cache has room, and otherwise up to about 100 ms.
+    pub fn evict_nodes(&self) -> Option<Self> {
+        let (parent, NodeCache { arena, clock }) = (&*self.0, &*self.0.family.cache);
+        let ancestor = &parent.lineage.as_ref()?.find_stored_ancestor();
+        let (id, mut effects) = (parent.family.versions.lock().reserve_id(), UpdateEffects::default());
+        let evictor = Evictor { arena, clock, version: id, ancestor, effects: &mut effects };
+        let (node, hand) = evictor.evict_while_idle(parent.root.node, parent.eviction_hand.load(Relaxed));
+        if effects.superseded.is_empty() {
+            parent.eviction_hand.store(hand, Relaxed);
+            return None;
+        }
+        Some(self.create_child(id, Subtree { node, ..parent.root }, effects.superseded, Vec::new(), hand))
+    }
+
+    fn create_child(
+        &self,
+        id: VersionId,
+        root: Subtree,
+        superseded: Vec<NodeRef>,
+        changes: Vec<Entry>,
+        hand: u64,
+    ) -> Self {
+        let family = self.0.family.clone();
+        family.versions.lock().insert(id, Some(self.0.id), root.node, superseded);
+        let lineage = self.0.lineage.as_ref().map(|lineage| lineage.create_child(id, changes));
+        Self(Arc::new(Version { family, id, root, lineage, eviction_hand: hand.into() }))
     }
 
     /// Like [`Self::update`], for a whole state in memory. It is fastest if `entries` are sorted.
@@ -217,7 +246,7 @@ impl std::fmt::Debug for StateTrie {
 impl Version {
     fn new_first(cache: Arc<NodeCache>, root: Subtree, stored: Option<Arc<dyn StoredEntries>>) -> Self {
         let (versions, eviction_hand) =
-            (Mutex::new(VersionTree::new(root.node, stored.is_some())), cache.clock.get_hand());
+            (Mutex::new(VersionTree::new(root.node, stored.is_some())), cache.clock.get_hand().into());
         cache.clock.allow_revolution();
         let lineage = stored.map(|stored| Lineage::new(FIRST_VERSION_ID, stored));
         Self { family: Arc::new(Family { cache, versions }), id: FIRST_VERSION_ID, root, lineage, eviction_hand }

@@ -8,6 +8,9 @@ use super::eviction::Clock;
 /// The utilization below which a changed stub returns to memory whole. Above it, only the paths of its changed keys do.
 pub(super) const MAX_EXPANSION_UTILIZATION: f64 = 0.5;
 
+/// They merge a few million nodes.
+const MAX_RELEASE_STEPS: usize = 256;
+
 /// Holds the nodes of stored tries, and evicts them near its capacity.
 ///
 /// Two kinds of nodes cannot be evicted, and can exceed the capacity: the branches above the buckets, and the paths that
@@ -21,6 +24,12 @@ impl NodeCache {
     /// Returns an empty cache, which takes memory as it fills.
     pub fn new(capacity_bytes: usize) -> Arc<Self> {
         Arc::new(Self { arena: Arena::new(capacity_bytes), clock: Clock::default() })
+    }
+
+    /// Returns the unused memory beyond the capacity to the operating system. Updates do that too, a part at a time.
+    pub fn release_memory(&self) {
+        // Other threads can free nodes as fast as this merges them.
+        (0..MAX_RELEASE_STEPS).take_while(|_| self.arena.reclaim_memory()).for_each(drop);
     }
 
     /// Returns the memory that it holds, including the part that is free for reuse.

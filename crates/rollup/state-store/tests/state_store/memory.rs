@@ -110,14 +110,41 @@ fn empty_blocks_return_the_memory_of_a_stall() {
 }
 
 #[test]
-fn quiet_state_yields_its_memory_to_a_busy_one() {
+fn idle_state_returns_the_memory_of_a_stall() {
+    run_with_store(16 * MIB, |_, store| {
+        let changes = list_changes(0..100_000, 1);
+        let mut versions = vec![load_entries(&store, &create_entries(0..300_000, 2)).unwrap()];
+        for block in changes.chunks(BLOCK_CHANGES) {
+            versions.push(versions.last().unwrap().update(block.to_vec()));
+        }
+        assert!(store.get_statistics().node_bytes as usize > 64 * MIB);
+        let mut trie = versions.pop().unwrap();
+        drop(versions);
+        for _ in 0..4 {
+            commit_and_sweep(&store, 0, &trie);
+            trie = trie.evict_nodes().unwrap_or(trie);
+        }
+        store.sweep().unwrap();
+        assert!(store.get_statistics().count_memory_bytes() as usize <= 16 * MIB, "{:?}", store.get_statistics());
+        assert!(trie.evict_nodes().is_none());
+        assert_entries(&trie, &create_entries(0..300_000, 2).into_iter().chain(changes).collect(), &[]);
+    });
+}
+
+#[test]
+fn quiet_or_idle_state_yields_its_memory_to_a_busy_one() {
+    check_memory_is_yielded(|trie, round| trie.update(list_changes(0..1, round + 2)));
+    check_memory_is_yielded(|trie, _| trie.evict_nodes().unwrap_or(trie));
+}
+
+fn check_memory_is_yielded(advance: fn(StateTrie, u64) -> StateTrie) {
     run_with_store(16 * MIB, |_, store| {
         let mut quiet = load_entries(&store, &create_entries(0..30_000, 1)).unwrap();
         let initial_bytes = store.get_statistics().used_node_bytes;
         let mut busy = load_entries(&store, &Entries::new()).unwrap();
         for round in 0..40 {
             busy = apply_blocks(&store, 1, busy, &list_changes(round * 4_000..(round + 1) * 4_000, 1)).0;
-            quiet = quiet.update(list_changes(0..1, round + 2));
+            quiet = advance(quiet, round);
             commit_and_sweep(&store, 0, &quiet);
         }
         drop(busy);

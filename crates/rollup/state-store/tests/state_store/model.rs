@@ -120,6 +120,10 @@ fn run_random_operations(seed: u64) {
                     let expected = chains[id as usize].committed.as_ref().map(|(_, records)| records);
                     assert_eq!(store.get_records(id).as_ref(), expected);
                 }
+                70..80 => {
+                    let version = chain.versions.choose_mut(rng).unwrap();
+                    version.trie = version.trie.evict_nodes().unwrap_or(version.trie.clone());
+                }
                 50..70 => {
                     let Version { trie, entries, .. } = chain.versions.choose(rng).unwrap();
                     assert_entries(trie, entries, &[(); 10].map(|()| draw_key(rng)));
