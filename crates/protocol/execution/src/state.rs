@@ -143,6 +143,13 @@ impl ChainState {
         self.0.trie.compute_trie()
     }
 
+    /// Returns an equal state that holds less memory, if the cache of its trie is short of it. Only an idle chain needs
+    /// this, because hashing a block evicts too.
+    pub fn evict_nodes(&self) -> Option<Self> {
+        let trie = LayeredTrie::new(self.compute_trie().evict_nodes()?);
+        Some(Self(Arc::new(StateVersion { trie, ..(*self.0).clone() })))
+    }
+
     /// Returns the number of blocks whose changes [`Self::compute_state_root`] has yet to hash.
     pub fn count_unhashed_blocks(&self) -> usize {
         self.0.trie.count_unhashed_layers()

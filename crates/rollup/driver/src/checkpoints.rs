@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use interlane_execution::StateChanges;
+use interlane_execution::{ChainState, StateChanges};
 use interlane_rollup_state::ChainCheckpoint;
 use tokio::sync::Notify;
 use tracing::{error, warn};
@@ -58,6 +58,8 @@ pub(crate) async fn write_checkpoints(node: Arc<Node>) {
 
 async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Result<(), StorageError> {
     let _guard = node.context.checkpoints.write_lock.lock().await;
+    let evictor = node.clone();
+    node.context.runtime.run_blocking(move || evict_idle_states(&evictor)).await;
     let (mut checkpoints, mut handles, mut proofs) = (Vec::new(), Vec::new(), Vec::new());
     for handle in node.list_chains() {
         let service = &handle.services().proofs;
@@ -93,6 +95,17 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
         Ok(())
     };
     node.context.runtime.run_blocking(write_all).await
+}
+
+/// Lets the chains without new blocks give up their part of the memory budget.
+fn evict_idle_states(node: &Arc<Node>) {
+    for handle in node.list_chains() {
+        let idle = handle.tracker().read_progress().find_idle_state().cloned();
+        if let Some(evicted) = idle.as_ref().and_then(ChainState::evict_nodes) {
+            handle.tracker().update_progress(|progress| progress.replace_idle_state(evicted));
+        }
+    }
+    node.context.states.evict_backfill_starts();
 }
 
 /// Returns the last value of each key in `changes`, sorted by key.

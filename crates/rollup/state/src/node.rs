@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -40,13 +41,13 @@ pub(crate) enum StateSlot {
 }
 
 impl StateSlot {
-    const BACKFILL_OFFSET: StateId = 1 << 16;
+    const BACKFILL_IDS: Range<StateId> = 1 << 16..2 << 16;
 
     fn to_id(self) -> StateId {
         match self {
             Self::Current(index) => index.0.into(),
-            Self::BackfillStart(index) => Self::BACKFILL_OFFSET + StateId::from(index.0),
-            Self::Replay => 2 * Self::BACKFILL_OFFSET,
+            Self::BackfillStart(index) => Self::BACKFILL_IDS.start + StateId::from(index.0),
+            Self::Replay => Self::BACKFILL_IDS.end,
         }
     }
 }
@@ -152,9 +153,16 @@ impl NodeStore {
 
     /// Once the history is pruned, it is no longer complete up to any backfill's start.
     pub fn remove_backfill_starts(&self) -> io::Result<()> {
-        let ids = StateSlot::BACKFILL_OFFSET..StateSlot::Replay.to_id();
-        let indexes = Vec::from_iter(self.tries.lock().range(ids).map(|(&id, _)| ChainIndex(id as u16)));
+        let indexes = Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, _)| ChainIndex(id as u16)));
         indexes.into_iter().try_for_each(|index| self.remove_state(StateSlot::BackfillStart(index)))
+    }
+
+    /// Frees the cached nodes of the backfills' starts, which no block changes. The caller excludes commits to them.
+    pub fn evict_backfill_starts(&self) {
+        let starts = Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, trie)| (id, trie.clone())));
+        for (id, evicted) in starts.iter().filter_map(|(id, trie)| Some((*id, trie.evict_nodes()?))) {
+            self.tries.lock().entry(id).and_modify(|trie| *trie = evicted);
+        }
     }
 
     /// Returns the memory that the budget limits. It does not block.

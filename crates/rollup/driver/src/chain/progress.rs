@@ -222,6 +222,22 @@ impl Progress {
         self.finalized.replace(FinalizedBlock { state: last.executed.state.clone(), commit_height, resume_height })
     }
 
+    /// Returns the finalized state, if it is on the disk and no block follows it.
+    pub fn find_idle_state(&self) -> Option<&ChainState> {
+        self.finalized.as_ref().map(|block| &block.state).filter(|_| self.pending.is_empty() && self.unpersisted.is_empty())
+    }
+
+    /// Replaces the result of [`Self::find_idle_state`] by the equal `state`, unless the chain has moved on.
+    pub fn replace_idle_state(&mut self, state: ChainState) {
+        if self.find_idle_state().is_some_and(|idle| idle.block_hash() == state.block_hash())
+            && let Some(block) = &mut self.finalized
+        {
+            block.state = state;
+            // The store holds the replaced version until the next checkpoint of the chain.
+            self.unpersisted.push(Arc::default());
+        }
+    }
+
     /// Records that the first `count` elements of [`Self::unpersisted`] are on the disk.
     pub fn mark_persisted(&mut self, count: usize) {
         self.unpersisted_key_count -=
