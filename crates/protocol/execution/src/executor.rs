@@ -12,7 +12,7 @@ use revm::context::result::EVMError;
 use crate::evm::Machine;
 use crate::gas::LOAD_GAS_PER_BYTE;
 use crate::ledger::validate_ledger_recipient;
-use crate::lookahead::Lookahead;
+use crate::lookahead::{Lookahead, prefetch_stored_balances};
 use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::registry_view::RegistryPrefix;
 use crate::state::StateVersion;
@@ -166,6 +166,7 @@ impl<'a> BlockExecutor<'a> {
         for (index, &item) in items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
                 self.hash_new_receipts();
+                prefetch_stored_balances(self, &items, index);
                 self.machine.prefetch_entries(&items[index..items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
             lookahead.prepare_item(self, &items, index);

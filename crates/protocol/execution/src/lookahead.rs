@@ -1,6 +1,6 @@
-//! Reads the contract storage of a block's next calls from the disk concurrently.
+//! Reads the entries of a block's next items from the disk concurrently.
 //!
-//! Only execution finds those keys. So the calls first run speculatively on the parent state, where an entry that is not in
+//! Only execution finds the keys of contract storage. So the calls first run speculatively on the parent state, where an entry that is not in
 //! memory counts as absent and is recorded. A key that depends on such an entry is found in the next round. No result of
 //! the block depends on this, and a state in memory never starts it (`journal/decisions/state-in-nodes.md`).
 
@@ -9,6 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use interlane_primitives::{GATEWAY_ADDRESS, QueueEntries};
 
 use crate::executor::{BlockExecutor, BlockItem};
+use crate::prefetch::PREFETCH_ITEM_COUNT;
 use crate::registry_view::RegistryView;
 use crate::{ChainState, PreparedItem};
 
@@ -16,6 +17,8 @@ use crate::{ChainState, PreparedItem};
 const MIN_READ_COUNT: usize = 4;
 /// The items that one lookahead covers. What it reads must stay in the cache until they run.
 const MAX_ITEM_COUNT: usize = 1024;
+/// The items whose balances tell whether those of the following ones are in memory.
+const SAMPLE_ITEM_COUNT: usize = 4;
 /// Covers a slot behind a proxy's implementation, at an index that is stored too.
 const MAX_ROUND_COUNT: usize = 3;
 /// Executing this much gas takes about as long as one disk read. A round ends once it costs more than it saves.
@@ -54,6 +57,18 @@ impl Lookahead {
 
     fn is_due(&self, executor: &BlockExecutor) -> bool {
         self.expects_reads || executor.machine.get_disk_read_count() >= self.initial_read_count + MIN_READ_COUNT
+    }
+}
+
+/// Loads the balances of many items from `index` on, if they seem to be on the disk. Each prefetch waits for the disk's
+/// queue once, however many keys it has.
+pub(crate) fn prefetch_stored_balances(executor: &mut BlockExecutor, items: &[BlockItem], index: usize) {
+    let items = &items[index..items.len().min(index + MAX_ITEM_COUNT)];
+    if index.is_multiple_of(MAX_ITEM_COUNT)
+        && items.len() > PREFETCH_ITEM_COUNT
+        && executor.machine.has_uncached_entries(&items[..SAMPLE_ITEM_COUNT])
+    {
+        executor.machine.prefetch_entries(items);
     }
 }
 

@@ -153,13 +153,15 @@ impl NodeStore {
 
     /// Once the history is pruned, it is no longer complete up to any backfill's start.
     pub fn remove_backfill_starts(&self) -> io::Result<()> {
-        let indexes = Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, _)| ChainIndex(id as u16)));
+        let indexes =
+            Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, _)| ChainIndex(id as u16)));
         indexes.into_iter().try_for_each(|index| self.remove_state(StateSlot::BackfillStart(index)))
     }
 
     /// Frees the cached nodes of the backfills' starts, which no block changes. The caller excludes commits to them.
     pub fn evict_backfill_starts(&self) {
-        let starts = Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, trie)| (id, trie.clone())));
+        let starts =
+            Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, trie)| (id, trie.clone())));
         for (id, evicted) in starts.iter().filter_map(|(id, trie)| Some((*id, trie.evict_nodes()?))) {
             self.tries.lock().entry(id).and_modify(|trie| *trie = evicted);
         }

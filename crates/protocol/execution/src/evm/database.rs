@@ -70,6 +70,11 @@ impl StateDatabase {
         self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
     }
 
+    pub fn has_uncached_entries(&mut self, items: &[BlockItem]) -> bool {
+        let keys = self.predictor.predict_keys(items, &self.registry);
+        keys.iter().any(|key| self.parent.0.trie.get_cached(key).is_none())
+    }
+
     pub fn prefetch_messages(&mut self, messages: &[Message]) {
         self.parent.0.trie.prefetch(self.predictor.predict_message_keys(messages));
     }

@@ -132,6 +132,11 @@ impl Machine {
         self.0.ctx.journaled_state.database.prefetch_entries(items);
     }
 
+    /// Returns whether [`Self::prefetch_entries`] would read the disk.
+    pub fn has_uncached_entries(&mut self, items: &[BlockItem]) -> bool {
+        self.0.ctx.journaled_state.database.has_uncached_entries(items)
+    }
+
     /// Like [`Self::prefetch_entries`], for messages of one delivery.
     pub fn prefetch_messages(&mut self, messages: &[interlane_primitives::Message]) {
         self.0.ctx.journaled_state.database.prefetch_messages(messages);

@@ -224,7 +224,10 @@ impl Progress {
 
     /// Returns the finalized state, if it is on the disk and no block follows it.
     pub fn find_idle_state(&self) -> Option<&ChainState> {
-        self.finalized.as_ref().map(|block| &block.state).filter(|_| self.pending.is_empty() && self.unpersisted.is_empty())
+        self.finalized
+            .as_ref()
+            .map(|block| &block.state)
+            .filter(|_| self.pending.is_empty() && self.unpersisted.is_empty())
     }
 
     /// Replaces the result of [`Self::find_idle_state`] by the equal `state`, unless the chain has moved on.
