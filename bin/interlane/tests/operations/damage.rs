@@ -105,11 +105,13 @@ async fn nodes_rebuild_damaged_files_without_a_supervisor() {
         ("base/0", Damage::ZeroBlock),
         ("batches/0", Damage::Delete),
         ("identity.v1", Damage::FlipBit),
+        ("state/0", Damage::Truncate),
     ];
     let operator_cases = [
         ("history/index/0", Damage::Delete),
         ("history/blocks/0", Damage::Truncate),
         ("store/0.jnl", Damage::Truncate),
+        ("state/0", Damage::FlipBit),
     ];
     let verifier_cases = [("store/keyspaces/4/current", Damage::Delete), ("store/keyspaces/0/v", Damage::FlipBit)];
     let _processes = tokio::join!(

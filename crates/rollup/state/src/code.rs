@@ -13,6 +13,7 @@ use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
+use crate::damage::ReadFailureHandler;
 use crate::{KeyRange, StateEntries};
 
 /// The suffix is the version of the stored format.
@@ -21,9 +22,6 @@ const KEYSPACE_NAME: &str = "contract-code-v1";
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// Sizes the list of recently evicted keys, which tells frequently used code from code that a scan reads once.
 const EXPECTED_ENTRY_COUNT: usize = 4096;
-
-/// Runs before the panic of a read that cannot return its error.
-pub(crate) type ReadFailureHandler = Arc<dyn Fn(&io::Error) + Send + Sync>;
 
 struct ByteWeighter;
 

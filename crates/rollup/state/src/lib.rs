@@ -11,6 +11,7 @@
 
 mod chain;
 mod code;
+mod damage;
 mod error;
 mod head;
 mod migration;

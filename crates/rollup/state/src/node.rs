@@ -4,18 +4,17 @@ use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use interlane_execution::StateChanges;
 use interlane_merkle::StateTrie;
 use interlane_primitives::{Bytes, ChainIndex, codec};
-use interlane_runtime::{Directory, ExitRequest, Runtime, SCAN_INTERVAL, Scan};
+use interlane_runtime::{Directory, Runtime};
 use interlane_state_store::{Checkpoint, StateId, StateStore, StateStoreConfig, StoredState};
 use metrics::{counter, gauge};
 use parking_lot::Mutex;
-use tracing::error;
 
-use crate::code::{CodeTable, ReadFailureHandler};
+use crate::code::CodeTable;
+use crate::damage::{check_first_files, create_failure_handler, report_recorded_damage};
 use crate::migration::{LegacyStates, SCRATCH_DIRECTORY};
 use crate::{FinalizedBlock, StorageError};
 
@@ -26,8 +25,6 @@ pub(crate) const HEAD_VERSION: u8 = 3;
 pub(crate) const HEAD_KEY: Bytes = Bytes::from_static(b"head");
 /// The memory budget divided by this is the capacity of the code cache.
 const CODE_CACHE_DIVISOR: usize = 16;
-/// A process that has not restarted this long after a failed read aborts.
-const RESTART_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// What a stored state is for.
 #[derive(Clone, Copy)]
@@ -72,15 +69,6 @@ pub struct NodeStore {
     creation_lock: Mutex<()>,
 }
 
-/// The reader cannot continue without the data. If that is damaged, the next start rebuilds it.
-fn create_failure_handler(runtime: Runtime) -> ReadFailureHandler {
-    Arc::new(move |error| {
-        error!(%error, "cannot read the stored state, so the node restarts");
-        runtime.request_exit(ExitRequest::Restart);
-        std::thread::sleep(RESTART_TIMEOUT);
-    })
-}
-
 fn create_checkpoint(slot: StateSlot, block: &FinalizedBlock, channels: BTreeMap<Bytes, Bytes>) -> Checkpoint {
     let head = (HEAD_KEY, codec::encode_versioned(HEAD_VERSION, &block.to_head()).into());
     Checkpoint::new(slot.to_id(), block.state.compute_trie().clone(), channels.into_iter().chain([head]).collect())
@@ -93,11 +81,14 @@ impl NodeStore {
         let store = runtime.open_store()?;
         let (data_directory, legacy) = (runtime.open_data_directory()?, LegacyStates::open(store.clone())?);
         data_directory.remove_subdirectory(SCRATCH_DIRECTORY)?;
+        let directory = runtime.open_directory(STATE_DIRECTORY)?;
+        report_recorded_damage(runtime, &directory)?;
         let (code_bytes, on_read_failure) =
-            (memory_bytes / CODE_CACHE_DIVISOR, create_failure_handler(runtime.clone()));
+            (memory_bytes / CODE_CACHE_DIVISOR, create_failure_handler(runtime, &directory)?);
         let codes = Arc::new(CodeTable::open(&store, code_bytes, on_read_failure.clone())?);
         let config = StateStoreConfig { on_read_failure, ..StateStoreConfig::new(memory_bytes - code_bytes) };
-        let (engine, states) = StateStore::open(runtime.open_directory(STATE_DIRECTORY)?, config)?;
+        let (engine, states) = StateStore::open(directory, config)?;
+        check_first_files(&engine)?;
         let opened = Self {
             data_directory,
             engine,
@@ -124,21 +115,6 @@ impl NodeStore {
     /// Rewrites the files that are due, which bounds the work of the next start. One task calls it after each checkpoint.
     pub fn sweep_files(&self) -> io::Result<()> {
         self.engine.sweep()
-    }
-
-    /// Returns the endless task that verifies the checksums of the state files, and reports damage.
-    pub fn scan_files(self: Arc<Self>, runtime: &Runtime) -> impl Future<Output = ()> + use<> {
-        let (mut scan, runtime) = (Scan::new(runtime, STATE_DIRECTORY, SCAN_INTERVAL), runtime.clone());
-        async move {
-            loop {
-                let (cursor, store) = (scan.wait_for_step().await.unwrap_or(0), self.clone());
-                match runtime.run_blocking(move || store.engine.scan_next_shard(cursor)).await {
-                    Ok(Some((cursor, byte_count))) => scan.record_step(byte_count as usize, Some(cursor)),
-                    // The directory has reported the error.
-                    Ok(None) | Err(_) => scan.record_step(0, None),
-                }
-            }
-        }
     }
 
     /// Stores the state of a replay of older blocks, so that its changes can leave memory.

@@ -2,6 +2,8 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
+use interlane_runtime::simulation::FileDamage;
+
 use crate::harness::*;
 
 #[test]
@@ -51,6 +53,32 @@ fn a_state_that_the_history_does_not_reach_is_damage() {
         assert!(node.store.read_checked_state(&node.history).is_err());
         let damage = node.runtime.disk_health().get_damage().unwrap();
         assert!(damage.path.ends_with(STATE_DIRECTORY) && damage.cause.contains("ends below block 1"), "{damage}");
+    });
+}
+
+#[test]
+fn damage_that_a_read_finds_is_reported_by_the_next_start() {
+    Simulation::run(1, async |simulation| {
+        let rollup = Rollup::new();
+        drop(rollup.start_new_node(&simulation));
+        let node = rollup.start_node(&simulation);
+        let path = simulation.list_files(HOST).into_iter().find(|path| path.ends_with(".shard")).unwrap();
+        let flip_bit = || simulation.damage_file(HOST, &path, &FileDamage::FlipBit { offset: 100_000, bit: 0 });
+        flip_bit();
+        // The reader blocks until the process ends.
+        let state = node.store.read_state().unwrap().state;
+        let reader = std::thread::spawn(move || {
+            (1..=4_000).for_each(|slot| assert_eq!(state.get_storage(STORAGE_CONTRACT, U256::from(slot)), to_word(1)));
+        });
+        while node.runtime.get_exit_request().is_none() {
+            assert!(!reader.is_finished());
+            std::thread::yield_now();
+        }
+        // In a large state, the start's own check would miss the damage.
+        flip_bit();
+        let runtime = simulation.start_process(HOST);
+        assert!(NodeStore::open(&runtime, 0).is_err());
+        assert_eq!(runtime.disk_health().get_damage().unwrap().path.to_str(), Some(&path[..]));
     });
 }
 
