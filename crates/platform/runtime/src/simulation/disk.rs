@@ -69,6 +69,8 @@ pub struct DiskImage {
     usage: DiskUsage,
     /// The steps of file operations that still succeed. `None` is no limit.
     remaining_step_count: Option<u64>,
+    /// Whether the first failed step removes that limit.
+    is_limit_transient: bool,
 }
 
 /// The work that a simulated disk has done.
@@ -175,15 +177,19 @@ impl Disk {
         self.0.lock().is_full = is_full;
     }
 
-    pub fn set_write_limit(&self, step_count: Option<u64>) {
-        self.0.lock().remaining_step_count = step_count;
+    pub fn set_write_limit(&self, step_count: Option<u64>, is_transient: bool) {
+        let image = &mut *self.0.lock();
+        (image.remaining_step_count, image.is_limit_transient) = (step_count, is_transient);
     }
 
     /// Fails once the limit of [`Self::set_write_limit`] is reached.
     fn count_write_step(&self) -> io::Result<()> {
-        if let Some(count) = &mut self.0.lock().remaining_step_count {
-            *count = count.checked_sub(1).ok_or(io::ErrorKind::StorageFull)?;
+        let image = &mut *self.0.lock();
+        if image.remaining_step_count == Some(0) {
+            image.remaining_step_count.take_if(|_| image.is_limit_transient);
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        image.remaining_step_count = image.remaining_step_count.map(|count| count - 1);
         Ok(())
     }
 

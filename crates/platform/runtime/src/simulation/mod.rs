@@ -188,7 +188,12 @@ impl Simulation {
     /// later ones with `StorageFull`. A failed write stores half of its bytes, and a failed sync or replacement of a file
     /// may take effect. With [`Self::cut_power`], it is a power loss at that step. `None` removes the limit.
     pub fn set_write_limit(&self, host: &str, step_count: Option<u64>) {
-        self.update_host(host, |state| state.disk.set_write_limit(step_count));
+        self.update_host(host, |state| state.disk.set_write_limit(step_count, false));
+    }
+
+    /// Like [`Self::set_write_limit`], but only the first step after `step_count` fails.
+    pub fn fail_write_step(&self, host: &str, step_count: u64) {
+        self.update_host(host, |state| state.disk.set_write_limit(Some(step_count), true));
     }
 
     /// Returns the paths of the files of `host`, which start with `data/` or `key/`. The store is the file `data/store`.

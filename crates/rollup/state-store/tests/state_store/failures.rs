@@ -85,20 +85,32 @@ fn retry<T>(operation: impl Fn() -> io::Result<T>, recover: &mut dyn FnMut(io::E
     }
 }
 
-/// Runs the script with a failure at each step in turn. With `loses_power` the process ends there, and otherwise the
-/// disk has room again. Either way the script goes on, and ends with a power loss.
-fn fail_every_step(loses_power: bool) {
+#[derive(Clone, Copy, PartialEq)]
+enum Failure {
+    /// No later step succeeds.
+    PowerLoss,
+    /// Steps fail until the operation returns, and it is then repeated.
+    FullDisk,
+    /// One step fails, and the power is lost when the operation returns.
+    ErrorAndPowerLoss,
+}
+
+/// Runs the script with `failure` at each step in turn. The script then goes on, and ends with a power loss.
+fn fail_every_step(failure: Failure) {
     for step_count in 0.. {
         let has_failed = Simulation::run(step_count, |simulation| async move {
             let (mut script, mut has_failed) = (Script::new(), false);
             let mut store = script.reopen_store(&simulation);
-            simulation.set_write_limit(HOST, Some(step_count));
+            match failure {
+                Failure::ErrorAndPowerLoss => simulation.fail_write_step(HOST, step_count),
+                _ => simulation.set_write_limit(HOST, Some(step_count)),
+            }
             for round in 0..ROUND_COUNT {
                 let mut recover = |error: io::Error| {
                     assert_eq!((error.kind(), has_failed), (io::ErrorKind::StorageFull, false), "{error}");
                     simulation.set_write_limit(HOST, None);
                     has_failed = true;
-                    !loses_power
+                    failure == Failure::FullDisk
                 };
                 if script.run_round(&store, round, &mut recover).is_none() {
                     store = script.reopen_store(&simulation);
@@ -135,12 +147,37 @@ fn count_script_steps() -> u64 {
 
 #[test]
 fn power_loss_at_any_step_leaves_the_confirmed_or_the_attempted_checkpoints() {
-    fail_every_step(true);
+    fail_every_step(Failure::PowerLoss);
 }
 
 #[test]
 fn full_disk_at_any_step_loses_nothing() {
-    fail_every_step(false);
+    fail_every_step(Failure::FullDisk);
+}
+
+#[test]
+fn cleanup_after_an_error_at_any_step_deletes_nothing_that_a_start_needs() {
+    fail_every_step(Failure::ErrorAndPowerLoss);
+}
+
+#[test]
+fn replacement_that_a_crash_has_left_in_the_log_does_not_affect_the_next() {
+    Simulation::run(0, |simulation| async move {
+        let (config, entries) = (create_small_config(0), create_entries(0..300, 1));
+        let (store, _) = open_store(&simulation, &config).unwrap();
+        let lost = load_entries(&store, &entries).unwrap().update(Vec::from_iter(create_entries(0..50, 2)));
+        // The log's write and its sync succeed, and the manifest's write fails.
+        simulation.set_write_limit(HOST, Some(3));
+        store.commit(vec![Checkpoint::new(0, lost, vec![create_record(1, 1)])]).unwrap_err();
+        simulation.cut_power(HOST);
+        simulation.set_write_limit(HOST, None);
+        let (store, states) = open_store(&simulation, &config).unwrap();
+        assert!(states.is_empty() && store.get_statistics().log_bytes > 0);
+        commit_and_sweep(&store, 0, &load_entries(&store, &entries).unwrap());
+        let state = &open_store(&simulation, &config).unwrap().1[&0];
+        assert!(state.records.is_empty());
+        assert_entries(&state.trie, &entries, &[]);
+    });
 }
 
 #[test]
@@ -150,16 +187,20 @@ fn failed_commit_stays_undone_when_another_follows() {
             let (config, entries) = (create_small_config(0), create_entries(0..300, 1));
             let (store, _) = open_store(&simulation, &config).unwrap();
             let (old, new) = (load_entries(&store, &entries).unwrap(), load_entries(&store, &Entries::new()).unwrap());
+            let other = load_entries(&store, &entries).unwrap();
             commit_and_sweep(&store, 0, &old);
+            commit_and_sweep(&store, 1, &other);
             simulation.set_write_limit(HOST, Some(step_count));
-            let has_failed = store.commit(vec![Checkpoint::new(0, new, vec![create_record(1, 1)])]).is_err();
+            let checkpoints =
+                [(0, new), (1, other)].map(|(id, trie)| Checkpoint::new(id, trie, vec![create_record(1, 1)]));
+            let has_failed = store.commit(checkpoints.into()).is_err();
             assert_eq!(has_failed, step_count < 5);
             simulation.set_write_limit(HOST, None);
             store.sweep().unwrap();
             simulation.cut_power(HOST);
-            let state = &open_store(&simulation, &config).unwrap().1[&0];
-            assert_eq!(state.records.is_empty(), has_failed);
-            assert_entries(&state.trie, &if has_failed { entries } else { Entries::new() }, &[]);
+            let (_, states) = open_store(&simulation, &config).unwrap();
+            assert!(states.values().all(|state| state.records.is_empty() == has_failed));
+            assert_entries(&states[&0].trie, &if has_failed { entries } else { Entries::new() }, &[]);
         });
     }
 }
