@@ -173,7 +173,8 @@ fn replacement_that_a_crash_has_left_in_the_log_does_not_affect_the_next() {
         simulation.set_write_limit(HOST, None);
         let (store, states) = open_store(&simulation, &config).unwrap();
         assert!(states.is_empty() && store.get_statistics().log_bytes > 0);
-        commit_and_sweep(&store, 0, &load_entries(&store, &entries).unwrap());
+        // A sweep would trim the lost record.
+        store.commit(vec![Checkpoint::new(0, load_entries(&store, &entries).unwrap(), Vec::new())]).unwrap();
         let state = &open_store(&simulation, &config).unwrap().1[&0];
         assert!(state.records.is_empty());
         assert_entries(&state.trie, &entries, &[]);
