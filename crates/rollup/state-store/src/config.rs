@@ -5,6 +5,8 @@ use std::sync::Arc;
 
 /// Below it, the buckets that a prefetch reads would be gone before they are used.
 const MIN_BUCKET_CACHE_BYTES: usize = 1 << 20;
+/// A quarter of a million buckets, which are several seconds of a disk's reads.
+const MAX_BUCKET_CACHE_BYTES: usize = 1 << 30;
 /// Bounds the replay at a start. It takes about a second.
 const MAX_CYCLE_BYTES: u64 = 1 << 30;
 /// Keeps small states from being rewritten often.
@@ -46,12 +48,14 @@ impl StateStoreConfig {
     }
 
     pub(crate) fn compute_bucket_cache_bytes(&self) -> usize {
-        (self.memory_bytes / 8).max(MIN_BUCKET_CACHE_BYTES)
+        (self.memory_bytes / 8).clamp(MIN_BUCKET_CACHE_BYTES, MAX_BUCKET_CACHE_BYTES)
     }
 
-    /// The buckets' cache takes an eighth of the memory, the runs at most a quarter, and the shards' indexes the rest.
+    /// Returns what the buckets' cache, the runs and the shards' indexes leave, which is at least 9/16.
     pub(crate) fn compute_node_cache_bytes(&self) -> usize {
-        self.memory_bytes / 16 * 9
+        let cache_bytes = (self.memory_bytes / 8).min(MAX_BUCKET_CACHE_BYTES);
+        let run_bytes = (self.memory_bytes / 4).min(MAX_CYCLE_BYTES as usize / 2);
+        self.memory_bytes - cache_bytes - run_bytes - self.memory_bytes / 16
     }
 
     /// Returns the growth of the log in which the sweep rewrites every changed shard once. The runs hold about half of

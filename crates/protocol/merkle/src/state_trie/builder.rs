@@ -11,13 +11,15 @@ use super::node::{
     BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, NodeRef, Subtree, get_child_index,
     group_by_child,
 };
-use super::node_cache::{MAX_EXPANSION_UTILIZATION, NodeCache};
+use super::node_cache::NodeCache;
 use super::stored::StoredEntries;
 use super::stubs::compute_branch_lines;
 use super::update::{UpdateContext, apply_changes};
 use super::versions::{FIRST_VERSION_ID, list_nodes_created_after};
 use super::{StateTrie, Version};
 
+/// Just below the start of eviction. Loaded nodes are stored, so updates can evict them at once.
+const MAX_LOAD_UTILIZATION: f64 = 0.7;
 /// An entry's own line, and about its share of the branches.
 const LINES_PER_ENTRY: usize = 2;
 
@@ -35,7 +37,7 @@ impl TrieBuilder {
 
     /// Returns whether the cache has room for `entry_count` entries that could stay on disk.
     pub fn has_capacity_for(&self, entry_count: usize) -> bool {
-        self.cache.arena.compute_utilization(LINES_PER_ENTRY * entry_count) < MAX_EXPANSION_UTILIZATION
+        self.cache.arena.compute_utilization(LINES_PER_ENTRY * entry_count) < MAX_LOAD_UTILIZATION
     }
 
     /// Adds a subtree that stays on disk. It has at least two entries, or a zero `hash` and none.

@@ -175,7 +175,7 @@ impl Evictor<'_> {
         self.arena.fold_branch(&self.arena.unfold_branch(branch).1, |index| {
             let child_prefix = prefix.to_child(index);
             // A sweep of the store can merge buckets meanwhile, so the stub may not start at a bucket's start.
-            let max_bits = (index | BRANCH_WIDTH / 2).trailing_zeros() as usize;
+            let max_bits = (index | (BRANCH_WIDTH / 2)).trailing_zeros() as usize;
             let bucket_width =
                 1 << child_prefix.depth().saturating_sub(self.get_bucket_depth(&child_prefix)).min(max_bits);
             children.0[index].extent.get_width().max(bucket_width)

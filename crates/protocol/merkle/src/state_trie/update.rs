@@ -98,6 +98,7 @@ pub fn apply_changes(
     let mut updater = Updater { context, effects, max_staged_changes: MAX_STAGED_CHANGES, staging: STAGING.take() };
     let subtree = updater.update_subtree(node, depth, changes);
     updater.staging.graph.lines.shrink_to(MAX_RETAINED_LINES);
+    updater.staging.stored_entries.shrink_to(MAX_RETAINED_LINES);
     updater.staging.merged_entries.shrink_to(MAX_RETAINED_LINES);
     STAGING.set(updater.staging);
     (subtree, updater.effects)

@@ -63,7 +63,7 @@ fn damage_that_a_read_finds_is_reported_by_the_next_start() {
         drop(rollup.start_new_node(&simulation));
         let node = rollup.start_node(&simulation);
         let path = simulation.list_files(HOST).into_iter().find(|path| path.ends_with(".shard")).unwrap();
-        let flip_bit = || simulation.damage_file(HOST, &path, &FileDamage::FlipBit { offset: 100_000, bit: 0 });
+        let flip_bit = || simulation.damage_file(HOST, &path, &FileDamage::FlipBit { bit_offset: 400_000 });
         flip_bit();
         // The reader blocks until the process ends.
         let state = node.store.read_state().unwrap().state;
