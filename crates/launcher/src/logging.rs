@@ -23,7 +23,8 @@ static WRITER_GUARD: Mutex<Option<WorkerGuard>> = Mutex::new(None);
 /// Sends the process's logs to standard error. Only the first call has an effect. Call [`flush_logs`] before the exit.
 pub fn initialize_logging(settings: &ProcessSettings) -> Result<(), NodeError> {
     let directives = std::env::var(EnvFilter::DEFAULT_ENV).unwrap_or_else(|_| settings.log_filter.clone());
-    let filter = EnvFilter::try_new(&directives)
+    // That module warns of a cache too small for unpartitioned filters, which the store does not write.
+    let filter = EnvFilter::try_new(format!("lsm_tree::tree=error,{directives}"))
         .map_err(|error| NodeError::Configuration(format!("invalid log filter {directives:?}: {error}")))?;
     DROPPED_LINES.get_or_init(|| {
         let queue = NonBlockingBuilder::default().buffered_lines_limit(MAX_QUEUED_LINES).thread_name("log");

@@ -205,20 +205,22 @@ async fn a_node_outlasts_a_full_disk_while_it_rewrites_its_identity() {
 #[tokio::test]
 async fn a_node_claims_a_directory_of_the_previous_release_before_its_services_start() {
     let workspace = Workspace::new().await;
-    let (mut devnet, _, _) = start_devnet(&workspace, "--rollups 2").await;
+    let (mut devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
     devnet.terminate();
     let (own_path, other_path) = (workspace.get_path("devnet/data/base-0"), workspace.get_path("devnet/data/base-1"));
     let read_identity = || Directory::open(&own_path).unwrap().read_manifest::<[String; 3]>("identity.v1").unwrap();
     let claimed = read_identity().unwrap();
-    // The previous release accepts only a manifest whose first field equals the file `identity`.
+    // Earlier releases accept this as the manifest's first field, and as the file `identity`.
     let mut previous = claimed.clone();
-    previous[0] = fs::read_to_string(own_path.join("identity")).unwrap();
+    previous[0] = format!("network {}", client.network().network_id);
     assert_ne!(previous, claimed);
     // Another validator's votes make the start fail, but only once the services have opened the data.
     fs::remove_dir_all(&own_path).unwrap();
     fs::rename(other_path, &own_path).unwrap();
     Directory::open(&own_path).unwrap().write_manifest("identity.v1", &previous).unwrap();
+    fs::write(own_path.join("identity"), &previous[0]).unwrap();
     workspace.assert_failure("node --config devnet/config/base-0.toml", "holds the votes of validator").await;
+    assert_eq!(fs::read_to_string(own_path.join("identity")).unwrap(), claimed[0]);
     assert_eq!(read_identity(), Some(claimed));
 }
 
