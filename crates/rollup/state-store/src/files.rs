@@ -1,7 +1,9 @@
-//! What all shards of a store share: the directory, the cache of buckets, and the list of files to delete.
+//! What all shards of a store share: the directory, the caches of buckets and descriptors, and the files to delete.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
@@ -18,6 +20,8 @@ pub type JobId = u64;
 
 const FILE_INDEX_BITS: u32 = 24;
 const SHARD_SUFFIX: &str = ".shard";
+/// A large state has thousands of shards, and the RPC server leaves the node 1,500 descriptors.
+const MAX_OPEN_SHARD_COUNT: usize = 256;
 /// Shards that are written at a time. Each takes about three times its size in memory.
 pub const WRITER_THREAD_COUNT: usize = 4;
 
@@ -25,6 +29,8 @@ pub struct Files {
     pub directory: Directory,
     pub config: StateStoreConfig,
     pub bucket_cache: BucketCache,
+    /// Oldest first.
+    open_shards: Mutex<VecDeque<(FileId, Arc<dyn File>)>>,
     /// Files that nothing in memory uses. The manifest on disk may still name them.
     pub unused_files: Mutex<Vec<FileId>>,
     pub next_job_id: AtomicU64,
@@ -35,12 +41,34 @@ pub struct Files {
 impl Files {
     pub fn new(directory: Directory, config: StateStoreConfig) -> Self {
         let bucket_cache = BucketCache::new(config.compute_bucket_cache_bytes());
-        let (unused_files, next_job_id, read_count, written_bytes) = Default::default();
-        Self { directory, config, bucket_cache, unused_files, next_job_id, read_count, written_bytes }
+        let (open_shards, unused_files, next_job_id, read_count, written_bytes) = Default::default();
+        Self { directory, config, bucket_cache, open_shards, unused_files, next_job_id, read_count, written_bytes }
     }
 
     pub fn start_job(&self) -> JobId {
         self.next_job_id.fetch_add(1, Relaxed)
+    }
+
+    /// Returns the shard file `id`, which it creates if it is missing.
+    pub fn open_shard(&self, id: FileId) -> io::Result<Arc<dyn File>> {
+        let mut open_shards = self.open_shards.lock();
+        if let Some((_, file)) = open_shards.iter().rfind(|(other_id, _)| *other_id == id) {
+            return Ok(file.clone());
+        }
+        let excess_count = (open_shards.len() + 1).saturating_sub(MAX_OPEN_SHARD_COUNT);
+        let closed = Vec::from_iter(open_shards.drain(..excess_count));
+        drop(open_shards);
+        drop(closed);
+        let file = self.directory.open_file(&format_shard_name(id))?;
+        file.advise(0..0, FileAdvice::Random);
+        self.open_shards.lock().push_back((id, file.clone()));
+        Ok(file)
+    }
+
+    /// Closes the shard file `id`, which nothing uses any more, and leaves it to [`Self::delete_unused_files`].
+    pub fn release_shard(&self, id: FileId) {
+        self.open_shards.lock().retain(|(other_id, _)| *other_id != id);
+        self.unused_files.lock().push(id);
     }
 
     /// Reads `range` of the file `name`. A file that is too short is damaged.

@@ -13,7 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use interlane_merkle::{KeyPrefix, hash_subtrees};
 use interlane_primitives::{Hash, codec};
-use interlane_runtime::{File, FileAdvice};
+use interlane_runtime::FileAdvice;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::encoding::{Entry, MAX_ENTRY_BYTES, encode_entries};
@@ -48,14 +48,13 @@ pub struct ShardReference {
     header_checksum: u64,
 }
 
-/// An open shard file. Dropping it makes the file unused.
+/// The index of a shard file. Dropping it makes the file unused.
 pub struct ShardFile {
     pub reference: ShardReference,
     pub prefix: KeyPrefix,
     pub index: BucketIndex,
     /// The start of each bucket, and the end of the last.
     offsets: Vec<u32>,
-    file: Arc<dyn File>,
     files: Arc<Files>,
 }
 
@@ -84,36 +83,34 @@ impl ShardFile {
         bytes[..header_bytes.len()].copy_from_slice(&header_bytes);
         let reference =
             ShardReference { id, header_length: header_bytes.len() as u32, header_checksum: xxh3_64(&header_bytes) };
-        let shard = Self::new(files, reference, files.directory.open_file(&format_shard_name(id))?, &header);
+        let shard = Self::new(files, reference, &header);
         for index in 0..shard.count_buckets() {
             let (content, checksum) = bytes[shard.get_range(index)].split_last_chunk_mut().expect("it has a checksum");
             *checksum = shard.compute_checksum(index, content);
         }
-        files.write_durably(&*shard.file, 0, &bytes)?;
+        files.write_durably(&*files.open_shard(id)?, 0, &bytes)?;
         Ok((shard, header.buckets))
     }
 
     /// Reads only the header of a file that exists.
     pub fn open(files: &Arc<Files>, reference: ShardReference) -> io::Result<(Self, Vec<BucketHeader>)> {
         let name = format_shard_name(reference.id);
-        let file = files.directory.open_file(&name)?;
-        file.advise(0..0, FileAdvice::Random);
+        let file = files.open_shard(reference.id)?;
         let bytes = files.read_range(&*file, || name.clone(), 0..reference.header_length.into())?;
         if xxh3_64(&bytes) != reference.header_checksum {
             return Err(files.directory.report_damage(&name, "its header has a wrong checksum"));
         }
         let header: Header = codec::decode_versioned(SHARD_VERSION, &bytes).map_err(io::Error::other)?;
-        Ok((Self::new(files, reference, file, &header), header.buckets))
+        Ok((Self::new(files, reference, &header), header.buckets))
     }
 
-    fn new(files: &Arc<Files>, reference: ShardReference, file: Arc<dyn File>, header: &Header) -> Self {
+    fn new(files: &Arc<Files>, reference: ShardReference, header: &Header) -> Self {
         let prefix = KeyPrefix::new(&header.first_key, header.depth.into());
         let index = BucketIndex::new(prefix, header.buckets.iter().map(|bucket| bucket.depth.into()));
         let mut offsets = Vec::with_capacity(header.buckets.len() + 1);
         offsets.push(reference.header_length);
         header.buckets.iter().for_each(|bucket| offsets.push(offsets[offsets.len() - 1] + bucket.length));
-        file.advise(0..0, FileAdvice::Random);
-        Self { reference, prefix, index, offsets, file, files: files.clone() }
+        Self { reference, prefix, index, offsets, files: files.clone() }
     }
 
     pub fn count_buckets(&self) -> u32 {
@@ -150,7 +147,9 @@ impl ShardFile {
 
     /// Asks the operating system for a bucket, without waiting.
     pub fn start_read(&self, index: u32) {
-        self.file.advise(self.get_file_range(index), FileAdvice::WillNeed);
+        if let Ok(file) = self.files.open_shard(self.reference.id) {
+            file.advise(self.get_file_range(index), FileAdvice::WillNeed);
+        }
     }
 
     /// Reads and verifies the whole file, past the cache. Calls `visit` with each bucket's index and encoded entries.
@@ -166,7 +165,11 @@ impl ShardFile {
     }
 
     fn read_range(&self, range: Range<u64>) -> io::Result<Bytes> {
-        self.files.read_range(&*self.file, || format_shard_name(self.reference.id), range)
+        self.files.read_range(
+            &*self.files.open_shard(self.reference.id)?,
+            || format_shard_name(self.reference.id),
+            range,
+        )
     }
 
     fn verify_bucket<'a>(&self, index: u32, bytes: &'a [u8]) -> io::Result<&'a [u8]> {
@@ -196,6 +199,6 @@ impl ShardFile {
 
 impl Drop for ShardFile {
     fn drop(&mut self) {
-        self.files.unused_files.lock().push(self.reference.id);
+        self.files.release_shard(self.reference.id);
     }
 }

@@ -243,11 +243,6 @@ fn reopen_and_verify(options: &Options, seed: u64, first_number: u32) -> Result<
 
 fn main() -> Result<()> {
     let options: &'static Options = Box::leak(Box::new(Options::parse()));
-    let limit = rustix::process::getrlimit(rustix::process::Resource::Nofile);
-    rustix::process::setrlimit(
-        rustix::process::Resource::Nofile,
-        rustix::process::Rlimit { current: limit.maximum, ..limit },
-    )?;
     if let Some(seed) = options.child_seed {
         return run_blocks(options, seed);
     }

@@ -46,6 +46,22 @@ fn threads_read_and_fork_versions_while_sweeps_replace_real_files() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn open_files_are_bounded_however_many_shards_a_state_has() {
+    let directory = tempfile::tempdir().unwrap();
+    let config = StateStoreConfig { max_shard_entries: 8, ..create_small_config(0) };
+    let (store, _) = StateStore::open(Directory::open(directory.path()).unwrap(), config).unwrap();
+    let entries = create_entries(0..2_000, 1);
+    let trie = load_entries(&store, &entries).unwrap();
+    commit_and_sweep(&store, 0, &trie);
+    assert_entries(&trie, &entries, &[]);
+    let targets = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|entry| entry.ok()?.path().read_link().ok());
+    let (open_count, shard_count) =
+        (targets.filter(|path| path.starts_with(directory.path())).count(), store.get_statistics().shard_count);
+    assert!(shard_count > 320 && open_count <= 256 + 2, "{open_count} open files, {shard_count} shards");
+}
+
+#[test]
 fn version_from_many_commits_ago_can_be_committed() {
     Simulation::run(0, |simulation| async move {
         let (config, mut entries) = (create_small_config(0), create_entries(0..500, 1));
