@@ -1,6 +1,7 @@
 # KNOWN-8: memory beyond the limit
 
-Admitted in `falling-behind.md`, `state-on-disk.md`, `rush-margin.md` and `code-in-the-memory-budget.md`. **Still open**, apart from the second and the last row.
+Admitted in `falling-behind.md`, `state-on-disk.md`, `rush-margin.md` and `code-in-the-memory-budget.md`. **Closed** by [the state store](../decisions/state-in-nodes.md#memory), whose entry has the causes and
+the measurements. `stored-state.test.ts` has the tests. The rest of this file describes `639ee01`, and the attempts that failed there.
 
 | Item | Result |
 |---|---|

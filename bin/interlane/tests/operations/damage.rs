@@ -205,14 +205,14 @@ async fn a_node_outlasts_a_full_disk_while_it_rewrites_its_identity() {
 #[tokio::test]
 async fn a_node_claims_a_directory_of_the_previous_release_before_its_services_start() {
     let workspace = Workspace::new().await;
-    let (mut devnet, client, _) = start_devnet(&workspace, "--rollups 2").await;
+    let (mut devnet, _, _) = start_devnet(&workspace, "--rollups 2").await;
     devnet.terminate();
     let (own_path, other_path) = (workspace.get_path("devnet/data/base-0"), workspace.get_path("devnet/data/base-1"));
     let read_identity = || Directory::open(&own_path).unwrap().read_manifest::<[String; 3]>("identity.v1").unwrap();
     let claimed = read_identity().unwrap();
     // Earlier releases accept this as the manifest's first field, and as the file `identity`.
     let mut previous = claimed.clone();
-    previous[0] = format!("network {}", client.network().network_id);
+    previous[0] = claimed[0].split_once(" with ").unwrap().0.to_owned();
     assert_ne!(previous, claimed);
     // Another validator's votes make the start fail, but only once the services have opened the data.
     fs::remove_dir_all(&own_path).unwrap();
