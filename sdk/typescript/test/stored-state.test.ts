@@ -17,7 +17,10 @@ const HASHES_CODE = "0x305f525f5b602081209060200190815261600081106004575ff3" as 
 /** Creation code that sets the slots 1 to 512 to their own numbers. */
 const STORAGE_CODE = "0x6102005b808055600190038060035700" as const;
 
-const { network } = await startDevnet("--settings", join(repositoryRoot, "sdk/typescript/test/support/small-state.toml"));
+const { network } = await startDevnet(
+  "--settings",
+  join(repositoryRoot, "sdk/typescript/test/support/small-state.toml"),
+);
 const [url] = network.rollups[0].rpcUrls;
 const wallet = createWallet(network, { ...network.rollups[0], rpcUrls: [url] });
 const findNode = (expected: string) => network.nodes.find(({ name }) => name === expected)!;

@@ -203,8 +203,7 @@ export function checkRecord(entries: Entry[]) {
   }
   const statistics = entries.filter((entry) => entry.type === "statistics");
   for (const { node, stateMemoryLimitBytes, stateReadCount } of statistics) {
-    if (stateMemoryLimitBytes === 0 && stateReadCount === 0)
-      report("coverage", `${node} never read its state files`);
+    if (stateMemoryLimitBytes === 0 && stateReadCount === 0) report("coverage", `${node} never read its state files`);
   }
   const countEvents = (expected: Action) => events.filter(({ action }) => action === expected).length;
   const faultCounts = {
