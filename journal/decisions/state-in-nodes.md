@@ -18,7 +18,7 @@ to a scratch file. `growing-state.toml` at 20,000 tx/s on 8 vCPUs showed what th
 
 | Question | Chosen | Rejected |
 |---|---|---|
-| The genesis | Written into the store once, at the first start. A restart reads no allocation | A layer under the changes: each miss would read two places, and each start would hash it |
+| The genesis | Written into the store once, at the first start. A restart only compares the hash of the allocation file, and does not wait for that. Without the check, a model's review had a ready verifier that could upload no snapshot | A layer under the changes: each miss would read two places, and each start would hash it |
 | Head and channels | Records of the store, in the same log record as the keys. Only changed channels are written | fjall: two stores have no common commit, so one would need a redo log |
 | Code | fjall, read on demand through a cache of a sixteenth of the budget. New code waits in memory for the next checkpoint, and is ingested as a table | fjall's journal: a start replays it into memory, which was part of KNOWN-8. Writing only finalized code: a client can hold a state that was rolled back, so its code needs an owner. The price is that such code stays on disk |
 | Snapshot format | Unchanged: the entries that differ from the genesis. An export merges the stored state with the allocation's sorted entries | The whole state is valid in that format too, but a verifier of `lanvale.toml` would upload 24 million more keys, and nodes compare snapshots by size. A second copy of the genesis on disk doubles the state |

@@ -116,12 +116,12 @@ impl StateStore {
         self.records.read().get(&id).cloned()
     }
 
-    /// Verifies the checksums of the first shard after `cursor`, which starts at 0. Returns the next cursor and the
-    /// bytes that it has read, or `None` after the last shard.
+    /// Verifies the checksums of the newest shard below `cursor`, which starts at `u64::MAX`. Returns the next cursor and
+    /// the bytes that it has read, or `None` after the oldest shard. A sweep only adds newer ones, so a pass always ends.
     pub fn scan_next_shard(&self, cursor: u64) -> io::Result<Option<(u64, u64)>> {
         let snapshots = Vec::from_iter(self.writer.lock().states.values().map(|state| state.head.get_snapshot()));
         let files = snapshots.iter().flat_map(|snapshot| &snapshot.shards).map(|shard| &shard.file);
-        let Some(file) = files.filter(|file| file.reference.id > cursor).min_by_key(|file| file.reference.id) else {
+        let Some(file) = files.filter(|file| file.reference.id < cursor).max_by_key(|file| file.reference.id) else {
             return Ok(None);
         };
         file.visit_buckets(|_, _| ())?;

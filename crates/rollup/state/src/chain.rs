@@ -9,7 +9,7 @@ use interlane_execution::{
 };
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_merkle::StateTrie;
-use interlane_primitives::{Bytes, ChainIndex, ChainSpec, Hash, NetworkId, Registry, codec};
+use interlane_primitives::{Bytes, ChainIndex, ChainSpec, Hash, Hashable, NetworkId, Registry, codec};
 use interlane_state_store::StoredState;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;
@@ -85,6 +85,16 @@ impl ChainStore {
     /// Durably replaces the chain's state by a result of [`Self::load_entries`]. The caller excludes checkpoints.
     pub fn replace_state(&self, block: &FinalizedBlock) -> io::Result<()> {
         self.node.replace_state(StateSlot::Current(self.index), block)
+    }
+
+    /// Checks that the allocation file exists and has the hash that the genesis names, without deriving its entries.
+    pub fn check_allocation(&self) -> Result<(), StorageError> {
+        let allocation = (self.load_allocation)(&self.spec).map_err(StorageError::Allocation)?;
+        if allocation.compute_hash() == self.spec.genesis.allocation_hash {
+            Ok(())
+        } else {
+            self.list_genesis_entries().map(drop)
+        }
     }
 
     /// Loads block 0 from the allocation file.

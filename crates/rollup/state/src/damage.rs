@@ -45,9 +45,9 @@ pub(crate) fn report_recorded_damage(runtime: &Runtime, directory: &Directory) -
     }
 }
 
-/// Verifies the first files before any chain reads them, which is all of a small state.
-pub(crate) fn check_first_files(engine: &StateStore) -> io::Result<()> {
-    let (mut cursor, mut total_bytes) = (0, 0);
+/// Verifies the newest files before any chain reads them, which is all of a small state.
+pub(crate) fn check_newest_files(engine: &StateStore) -> io::Result<()> {
+    let (mut cursor, mut total_bytes) = (u64::MAX, 0);
     while total_bytes < START_CHECK_BYTES as u64
         && let Some((next_cursor, byte_count)) = engine.scan_next_shard(cursor)?
     {
@@ -62,7 +62,7 @@ impl NodeStore {
         let (mut scan, runtime) = (Scan::new(runtime, STATE_DIRECTORY, SCAN_INTERVAL), runtime.clone());
         async move {
             loop {
-                let (cursor, store) = (scan.wait_for_step().await.unwrap_or(0), self.clone());
+                let (cursor, store) = (scan.wait_for_step().await.unwrap_or(u64::MAX), self.clone());
                 match runtime.run_blocking(move || store.engine.scan_next_shard(cursor)).await {
                     Ok(Some((cursor, byte_count))) => scan.record_step(byte_count as usize, Some(cursor)),
                     // The directory has reported the error.

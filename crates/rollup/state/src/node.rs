@@ -14,7 +14,7 @@ use metrics::{counter, gauge};
 use parking_lot::Mutex;
 
 use crate::code::CodeTable;
-use crate::damage::{check_first_files, create_failure_handler, report_recorded_damage};
+use crate::damage::{check_newest_files, create_failure_handler, report_recorded_damage};
 use crate::migration::{LegacyStates, SCRATCH_DIRECTORY};
 use crate::{FinalizedBlock, StorageError};
 
@@ -88,7 +88,7 @@ impl NodeStore {
         let codes = Arc::new(CodeTable::open(&store, code_bytes, on_read_failure.clone())?);
         let config = StateStoreConfig { on_read_failure, ..StateStoreConfig::new(memory_bytes - code_bytes) };
         let (engine, states) = StateStore::open(directory, config)?;
-        check_first_files(&engine)?;
+        check_newest_files(&engine)?;
         let opened = Self {
             data_directory,
             engine,

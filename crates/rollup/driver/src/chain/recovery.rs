@@ -138,6 +138,12 @@ impl ChainDriver {
         }
     }
 
+    /// A stored state needs no allocation, but its snapshots do. So a node without the file must not pass for a working one.
+    pub(super) async fn check_allocation(&self) -> Result<(), Halt> {
+        let (_permit, store) = (self.limits.load_permits.acquire().await, self.chain.store().clone());
+        self.node.runtime.run_blocking(move || store.check_allocation()).await.map_err(Halt::Allocation)
+    }
+
     async fn open_stored_state(&self, recovery: &Recovery) -> Result<(), StorageError> {
         let (runtime, history, (header, state_root)) =
             (&self.node.runtime, self.history.clone(), self.chain.store().describe_genesis());

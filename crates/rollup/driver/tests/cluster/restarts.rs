@@ -177,3 +177,14 @@ fn schedule_change(cluster: &Cluster, operations: Vec<RegistryOperation>) {
         client.broadcast(&validators, &PostChange(ApprovedChange { change, signatures }));
     });
 }
+
+#[test]
+fn a_restart_without_the_allocation_file_halts_the_chain() {
+    run_cluster(async |mut cluster| {
+        cluster.config.load_allocation = std::sync::Arc::new(|_| Err(std::io::ErrorKind::NotFound.into()));
+        cluster.start_host(VERIFIERS[0]).await;
+        cluster.sleep_ms(2_000).await;
+        let error = cluster.nodes[VERIFIERS[0]].check_ready().unwrap_err().to_string();
+        assert!(error.contains("is halted: cannot read the allocation file"), "{error}");
+    });
+}

@@ -30,7 +30,7 @@ fn find_damage(simulation: &Simulation, expected: &Entries, last_round: u64) -> 
         }
         let entries = trie.iter_from(Hash::ZERO).collect::<io::Result<Entries>>();
         assert!(entries.as_ref().ok().is_none_or(|entries| entries == expected));
-        let mut cursor = 0;
+        let mut cursor = u64::MAX;
         while let Some((next_cursor, _)) = store.scan_next_shard(cursor)? {
             cursor = next_cursor;
         }
