@@ -24,8 +24,9 @@ const MAX_PREVIEW_JOBS: usize = 1;
 const MAX_APPENDED_PREVIEW_GAS: u64 = 50_000_000;
 /// Execution waits while a chain's finalized blocks have changed more keys than this since its last checkpoint.
 const MAX_UNPERSISTED_KEYS: usize = 1 << 20;
-/// The trie nodes of such a key cannot leave memory. A checkpoint starts early once they take about a quarter of the budget.
-const BUDGET_BYTES_PER_UNPERSISTED_KEY: usize = 2048;
+/// The path of such a key takes over 1 kB, which cannot be evicted. A checkpoint starts early once one chain's paths take
+/// about a tenth of the budget.
+const BUDGET_BYTES_PER_UNPERSISTED_KEY: usize = 16 << 10;
 
 enum Step {
     Execute { parent: ChainState, input: Arc<ChainInput> },
@@ -182,7 +183,7 @@ impl ChainDriver {
         let budgeted_key_count = self.node.config.state_memory_bytes / BUDGET_BYTES_PER_UNPERSISTED_KEY;
         loop {
             let key_count = self.chain.read_progress().unpersisted_key_count();
-            if key_count > budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 64, MAX_UNPERSISTED_KEYS / 4) {
+            if key_count > budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 128, MAX_UNPERSISTED_KEYS / 4) {
                 self.node.checkpoints.request_checkpoint();
             }
             if key_count <= MAX_UNPERSISTED_KEYS && !self.history.is_backlogged() {
