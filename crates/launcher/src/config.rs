@@ -61,6 +61,7 @@ pub struct Settings {
 pub struct RollupSettings {
     pub retention_ms: Option<u64>,
     pub pool_capacity_bytes: Option<usize>,
+    pub deferred_capacity_bytes: Option<usize>,
     pub state_memory_bytes: Option<usize>,
     pub checkpoint_interval_ms: Option<u64>,
     pub snapshot_interval_ms: Option<u64>,

@@ -155,6 +155,7 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
         interlane_rollup::Config::new(genesis, Arc::new(move |chain| allocations(chain.genesis.allocation_hash)));
     config.retention = rollup.retention_ms.or(retention_ms).map(Duration::from_millis);
     config.pool_capacity_bytes = rollup.pool_capacity_bytes.unwrap_or(config.pool_capacity_bytes);
+    config.deferred_capacity_bytes = rollup.deferred_capacity_bytes.unwrap_or(config.deferred_capacity_bytes);
     config.state_memory_bytes = rollup.state_memory_bytes.unwrap_or(config.state_memory_bytes);
     config.checkpoint_interval =
         rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);

@@ -19,6 +19,8 @@ pub struct Config {
     pub retention: Option<Duration>,
     /// Memory for one chain's admitted and unfinalized transactions.
     pub pool_capacity_bytes: usize,
+    /// Memory for the unchecked transactions that all saturated chains together hold for clients.
+    pub deferred_capacity_bytes: usize,
     /// How long a transaction waits in the pool for a lower nonce, after its sender last advanced.
     pub gap_timeout: Duration,
     /// Memory for the states of all chains together. They are on the disk, and this is their cache.
@@ -46,6 +48,7 @@ impl Config {
             replicated_chains: None,
             retention: None,
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
+            deferred_capacity_bytes: (*DEFAULT_STATE_MEMORY_BYTES / 4).min(4 << 30),
             gap_timeout,
             state_memory_bytes: *DEFAULT_STATE_MEMORY_BYTES,
             state_retention: Duration::from_secs(3_600),

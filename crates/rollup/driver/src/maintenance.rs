@@ -48,7 +48,9 @@ pub(crate) async fn update_gauges(node: Arc<Node>) {
 /// The exporter cannot remove a series. Prometheus ignores NaN in comparisons, `min` and `max`.
 fn clear_gauges(id: ChainId) {
     let labels = [("chain", id.to_string())];
-    for name in ["interlane_rollup_halted", "interlane_rollup_pool_transactions"] {
+    for name in
+        ["interlane_rollup_halted", "interlane_rollup_pool_transactions", "interlane_rollup_deferred_transactions"]
+    {
         gauge!(name, &labels).set(0);
     }
     for name in [

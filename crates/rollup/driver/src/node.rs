@@ -60,6 +60,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         genesis: config.genesis.clone(),
         is_replica: config.replicated_chains.is_some(),
         pool_capacity_bytes: config.pool_capacity_bytes,
+        deferred_capacity_bytes: config.deferred_capacity_bytes,
         gap_timeout: config.gap_timeout,
     };
     let context = Arc::new(NodeContext::new(network, base_client, config)?);

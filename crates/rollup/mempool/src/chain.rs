@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::empty_blocks::Fillers;
+use crate::overload::OverloadControl;
 use crate::pool::{Pool, PoolLimits};
 use crate::price::Price;
 use crate::{ChainSource, DroppedTransaction, FeeQuote, NotReady};
@@ -27,6 +28,7 @@ pub struct ChainPool {
     pub(crate) index: ChainIndex,
     pub(crate) source: Arc<dyn ChainSource>,
     pub(crate) admission: Admission,
+    pub(crate) overload: OverloadControl,
     pub(crate) fillers: Fillers,
     pool: Mutex<Pool>,
     /// By number: the finalized blocks that [`Self::apply_finalized`] has not finished.
@@ -43,7 +45,8 @@ impl ChainPool {
         };
         let pool = Mutex::new(Pool::new(limits, context.shared_pool_state.clone()));
         let (admission, fillers, finalized_blocks) = Default::default();
-        Self { context, id, index, source, admission, fillers, pool, finalized_blocks }
+        let overload = OverloadControl::new(context.deferred_memory.clone());
+        Self { context, id, index, source, admission, overload, fillers, pool, finalized_blocks }
     }
 
     /// Locks the pool for reading. Changes go through [`Self::update_pool`].
@@ -55,7 +58,7 @@ impl ChainPool {
     pub(crate) fn update_pool<T>(&self, update: impl FnOnce(&mut Pool) -> T) -> T {
         let mut pool = self.pool.lock();
         let result = update(&mut pool);
-        if pool.get_oldest_outgoing_time().is_some() {
+        if pool.has_outgoing() {
             self.context.submissions.push_chain(self.id);
         }
         result
@@ -136,12 +139,16 @@ impl ChainPool {
     pub fn record_gauges(&self) {
         let (labels, price) = ([("chain", self.id.to_string())], self.get_price());
         gauge!("interlane_rollup_pool_transactions", &labels).set(self.get_transaction_count() as f64);
+        gauge!("interlane_rollup_deferred_transactions", &labels).set(self.overload.get_deferred_count() as f64);
         gauge!("interlane_rollup_base_fee", &labels).set(price.compute_base_fee() as f64);
         gauge!("interlane_rollup_gas_backlog_seconds", &labels).set(price.backlog_ms as f64 / 1000.0);
     }
 
     /// Releases the transactions whose lower nonces the revocable `block` has used.
     pub fn apply_executed(&self, block: &ChainBlock, executed_at: Instant) {
+        for receipts in block.receipts.chunks(MAX_ENTRIES_PER_LOCK) {
+            self.overload.apply_executed(iter_hashes(receipts));
+        }
         let nonces = iter_transactions(&block.receipts).map(|transaction| (transaction.sender, transaction.nonce));
         self.update_pool(|pool| pool.apply_executed(nonces, executed_at));
     }
@@ -149,6 +156,7 @@ impl ChainPool {
     /// Removes the transactions whose nonces `block` has used.
     pub fn apply_finalized(&self, block: &ChainBlock) {
         for receipts in block.receipts.chunks(MAX_ENTRIES_PER_LOCK) {
+            self.overload.apply_finalized(iter_hashes(receipts));
             self.pool.lock().apply_finalized(iter_transactions(receipts));
         }
         self.finalized_blocks.lock().remove(&block.header.number);
@@ -181,6 +189,7 @@ impl ChainPool {
     pub fn clear(&self) {
         self.pool.lock().clear();
         self.admission.clear_requests();
+        self.overload.clear_deferred(self.context.deferred_memory.clone());
     }
 }
 
@@ -189,4 +198,8 @@ fn iter_transactions(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = &T
         Origin::Transaction(transaction) => Some(&**transaction),
         Origin::Message { .. } | Origin::Return { .. } | Origin::Issuance(_) => None,
     })
+}
+
+fn iter_hashes(receipts: &[Receipt]) -> impl Iterator<Item = &Hash> {
+    receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_))).map(|receipt| &receipt.hash)
 }

@@ -9,6 +9,7 @@ use interlane_runtime::Runtime;
 
 use crate::NodeSource;
 use crate::admission::SmallQueues;
+use crate::overload::DeferredMemory;
 use crate::pool::SharedPoolState;
 use crate::submission::SubmissionQueue;
 
@@ -20,6 +21,8 @@ pub struct Config {
     pub is_replica: bool,
     /// Memory for one chain's admitted and unfinalized transactions.
     pub pool_capacity_bytes: usize,
+    /// Memory for the unchecked transactions of all chains.
+    pub deferred_capacity_bytes: usize,
     /// How long a transaction waits in the pool for a lower nonce, after its sender last advanced.
     pub gap_timeout: Duration,
 }
@@ -31,6 +34,7 @@ pub(crate) struct Context {
     pub source: Arc<dyn NodeSource>,
     pub small_queues: Arc<SmallQueues>,
     pub submissions: SubmissionQueue,
+    pub deferred_memory: Arc<DeferredMemory>,
     pub shared_pool_state: Arc<SharedPoolState>,
 }
 

@@ -40,6 +40,12 @@ pub enum Overload {
     SenderShareFull { limit: usize },
     #[error("nonce {nonce} of the sender was refused, and must be sent again first")]
     PredecessorRefused { nonce: u64 },
+    #[error("the chain has a backlog of this client address")]
+    ClientBacklog,
+    #[error("nonce too high until the lower ones have arrived: expected at most {expected}, actual {actual}")]
+    GapTooLarge { expected: u64, actual: u64 },
+    #[error("the sender's funds are reserved for its transactions in the backlog")]
+    FundsReserved,
     #[error("the transaction pool is full")]
     PoolFull,
     #[error("more than {limit} transactions, or too many bytes, are waiting for admission")]
@@ -57,6 +63,9 @@ impl Overload {
             Self::NewSender => "new_sender",
             Self::SenderShareFull { .. } => "sender_share_full",
             Self::PredecessorRefused { .. } => "predecessor_refused",
+            Self::ClientBacklog => "client_backlog",
+            Self::GapTooLarge { .. } => "gap_too_large",
+            Self::FundsReserved => "funds_reserved",
             Self::PoolFull => "pool_full",
             Self::AdmissionQueueFull { .. } => "admission_queue_full",
             Self::GapQueueFull => "gap_queue_full",
@@ -75,6 +84,9 @@ pub enum AdmissionError {
     /// Not a refusal: the transaction may have been sent for ordering.
     #[error("the chain stopped on this node during the transaction's admission")]
     Interrupted,
+    /// Not a refusal: the transaction waits in memory for its check, and may execute.
+    #[error("queued unchecked")]
+    Deferred,
     /// The transaction is invalid in every state.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
@@ -110,6 +122,7 @@ impl AdmissionError {
             Self::NotReady(_)
                 | Self::Overloaded(_)
                 | Self::Interrupted
+                | Self::Deferred
                 | Self::Frozen(_)
                 | Self::NonceUsedSpeculatively(_)
                 | Self::NonceInUse { .. }

@@ -5,17 +5,22 @@
 //! 3. `submission` sends it to the chain's batcher, as fast as the `window` allows, and again if it is not ordered.
 //! 4. The node reports each executed and finalized block to the [`ChainPool`], which then forgets it.
 //!
+//! For a client with a backlog, `overload` defers or refuses transactions before step 1.
+//!
 //! The crate sees the node only through [`NodeSource`] and [`ChainSource`]. A state can be on the disk, so none is read
 //! under a pool's lock.
 
 mod admission;
 mod batcher_latency;
 mod chain;
+mod client;
 mod context;
 mod empty_blocks;
 mod error;
 mod forwarding;
+mod generations;
 mod log;
+mod overload;
 mod pool;
 mod price;
 mod service;
@@ -26,6 +31,7 @@ mod test_node;
 mod window;
 
 pub use chain::ChainPool;
+pub use client::{ClientId, SubmitOptions};
 pub use context::Config;
 pub use error::{AdmissionError, NotReady, Overload};
 pub use log::TransactionLog;

@@ -9,6 +9,7 @@ use interlane_primitives::{ChainId, ChainIndex, NodeId};
 use parking_lot::RwLock;
 
 use crate::context::Context;
+use crate::overload::DeferredMemory;
 use crate::{ChainPool, ChainSource, Config, NodeSource};
 
 /// The pending transactions of every hosted chain.
@@ -24,6 +25,7 @@ impl Mempool {
         let context = Context {
             runtime: runtime.clone(),
             network: network.clone(),
+            deferred_memory: DeferredMemory::new(config.deferred_capacity_bytes),
             config,
             source,
             small_queues,

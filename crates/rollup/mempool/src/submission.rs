@@ -161,7 +161,7 @@ impl Submitter {
             if !route.refused.is_empty() {
                 continue;
             }
-            let load = chain.source.measure_load(now);
+            let load = chain.measure_load(now);
             let window = self.windows.entry(chain.id).or_default();
             let allowance = window.compute_allowance(load, block_time, now);
             let price = chain.get_price();
@@ -238,6 +238,8 @@ impl Submitter {
             if chain.lock_pool().is_idle() {
                 continue;
             }
+            // The delays of commitments need regular observations.
+            chain.measure_load(now);
             // A pool that has only ever held gapped transactions has no route yet, and still has timers.
             let route = self.routes.entry(chain.id).or_default();
             if route.outstanding_count == 0 {

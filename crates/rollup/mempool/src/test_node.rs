@@ -22,6 +22,7 @@ pub(crate) struct TestSource {
     registry: Arc<Registry>,
     state: ChainState,
     pub readiness: Mutex<Result<(), NotReady>>,
+    pub commit_lag: Mutex<Duration>,
 }
 
 impl NodeSource for TestSource {
@@ -60,7 +61,7 @@ impl ChainSource for TestSource {
     }
 
     fn measure_load(&self, _: Instant) -> ChainLoad {
-        ChainLoad { work_per_second: 1e9, pending_work: 0 }
+        ChainLoad { work_per_second: 1e9, commit_lag: *self.commit_lag.lock(), ..ChainLoad::default() }
     }
 
     fn get_unexecuted_arrival(&self) -> Option<Instant> {
@@ -93,23 +94,43 @@ pub(crate) fn create_wallet(index: u8) -> Wallet {
 }
 
 pub(crate) fn sign_transfer(wallet: &Wallet, nonce: u64) -> Bytes {
-    let to = Some(Address::repeat_byte(0x77));
-    wallet.sign_transaction(UnsignedTransaction { chain: CHAIN, nonce, gas_limit: 21_000, to, ..Default::default() })
+    wallet.sign_transaction(create_transfer(nonce))
 }
 
+pub(crate) fn create_transfer(nonce: u64) -> UnsignedTransaction {
+    let to = Some(Address::repeat_byte(0x77));
+    UnsignedTransaction { chain: CHAIN, nonce, gas_limit: 21_000, fee_cap: 1_000_000, to, ..Default::default() }
+}
+
+/// Runs `test` on the chain's operator.
 pub(crate) fn run_node(test: impl AsyncFnOnce(TestNode)) {
+    run_configured_node(|_, _| {}, test);
+}
+
+/// Like [`run_node`], with the settings and the node's key that `configure` changes.
+pub(crate) fn run_configured_node(
+    configure: impl FnOnce(&mut Config, &mut TestNetwork),
+    test: impl AsyncFnOnce(TestNode),
+) {
     let addresses = (0..WALLET_COUNT).map(|index| create_wallet(index).address()).collect();
     let allocation = Allocation { groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])] };
     let mut keys = TestNetwork::new(1);
     keys.genesis.registry.chains[1].genesis = allocation.compute_genesis().unwrap();
     let registry = Arc::new(keys.genesis.registry.clone());
     let state = ChainState::from_genesis(keys.id(), &registry, CHAIN, &allocation).unwrap();
-    let source = Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())) });
+    let source = Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())), commit_lag: Mutex::default() });
+    let (genesis, gap_timeout) = (Arc::new(keys.genesis.clone()), Duration::from_secs(180));
+    let mut config = Config {
+        genesis,
+        is_replica: false,
+        pool_capacity_bytes: 1 << 30,
+        deferred_capacity_bytes: 1 << 30,
+        gap_timeout,
+    };
+    configure(&mut config, &mut keys);
     Simulation::run(1, |simulation| async move {
         let runtime = simulation.start_process("node");
         let network = Network::from_genesis(&runtime, &keys.genesis, Some(keys.operator));
-        let (genesis, gap_timeout) = (Arc::new(keys.genesis), Duration::from_secs(180));
-        let config = Config { genesis, is_replica: false, pool_capacity_bytes: 1 << 30, gap_timeout };
         let mempool = Mempool::start(&network, source.clone(), config);
         let chain = mempool.add_chain(CHAIN, ChainIndex(1), source.clone());
         runtime.spawn(chain.clone().run_admission());

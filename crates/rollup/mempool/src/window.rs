@@ -26,6 +26,10 @@ const MAX_RATE_FACTOR: f64 = 2.0;
 /// A node may always use the capacity divided by this for new transactions, even if deliveries or other nodes fill the
 /// window. A chain has fewer nodes than this.
 const RESERVED_DIVISOR: f64 = 8.0;
+/// That ends once the pending work exceeds both this many windows and [`MIN_PENDING_LIMIT`], about 90,000 transfers.
+/// Every node keeps the unfinalized blocks in memory, so a stall of commitments would otherwise fill it.
+const MAX_PENDING_WINDOWS: u64 = 4;
+const MIN_PENDING_LIMIT: u64 = 4_000_000_000;
 
 /// Returns the size of `usage` in the unit of this module.
 pub fn compute_work(usage: Usage) -> u64 {
@@ -59,11 +63,15 @@ impl CapacityEstimator {
 }
 
 /// What one node knows of a chain's load.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct ChainLoad {
     pub work_per_second: f64,
     /// On the base layer, and not both executed and committed.
     pub pending_work: u64,
+    /// The number of the newest block that is both executed and committed.
+    pub completed_number: u64,
+    /// How long the input after that block has been on the base layer.
+    pub commit_lag: Duration,
 }
 
 /// How much a node may send now. The last transaction may exceed it.
@@ -87,7 +95,11 @@ impl SendWindow {
         let ordering_delay = ORDERING_DELAY + block_time;
         while self.recent.pop_front_if(|(sent_at, _)| now - *sent_at >= ordering_delay).is_some() {}
         let convert_duration = |duration: Duration| (load.work_per_second * duration.as_secs_f64()) as u64;
-        let free_work = convert_duration(WINDOW_DURATION + 4 * block_time).saturating_sub(load.pending_work);
+        let window_work = convert_duration(WINDOW_DURATION + 4 * block_time);
+        if load.pending_work > MIN_PENDING_LIMIT.max(MAX_PENDING_WINDOWS * window_work) {
+            return Allowance { work: 0, is_reserved: true };
+        }
+        let free_work = window_work.saturating_sub(load.pending_work);
         let recent_work = self.recent.iter().map(|(_, work)| work).sum();
         match free_work.min(convert_duration(ordering_delay.mul_f64(MAX_RATE_FACTOR))).saturating_sub(recent_work) {
             0 => {
@@ -123,7 +135,8 @@ mod tests {
 
     /// Returns the work that a node with an endless backlog of `transaction_work` each sends in 10 s.
     fn send_backlog(pending_work: u64, transaction_work: u64) -> u64 {
-        let (mut window, load) = (SendWindow::default(), ChainLoad { work_per_second: 1e9, pending_work });
+        let (mut window, load) =
+            (SendWindow::default(), ChainLoad { work_per_second: 1e9, pending_work, ..Default::default() });
         let send_allowance = |now| {
             let allowance = window.compute_allowance(load, BLOCK_TIME, now);
             let work = allowance.work.next_multiple_of(transaction_work);
@@ -138,9 +151,14 @@ mod tests {
     #[test]
     fn full_window_leaves_the_reserved_share_whatever_the_size_of_transactions() {
         for transaction_work in [50_000, 100_000_000] {
-            let actual = send_backlog(u64::MAX, transaction_work);
+            let actual = send_backlog(MIN_PENDING_LIMIT, transaction_work);
             assert!((1_200_000_000..=1_400_000_000).contains(&actual), "{actual} with {transaction_work} each");
         }
+    }
+
+    #[test]
+    fn a_stall_of_commitments_ends_the_reserved_share() {
+        assert_eq!([MIN_PENDING_LIMIT + 1, u64::MAX].map(|pending_work| send_backlog(pending_work, 50_000)), [0; 2]);
     }
 
     #[test]
@@ -159,7 +177,11 @@ mod tests {
             let (mut pending_work, mut executed_work) = (0, [0; 5]);
             for time_ms in (0..50_000).step_by(STEP_MS as usize) {
                 let now = create_instant(time_ms);
-                let load = ChainLoad { work_per_second: estimator.get_work_per_second(now), pending_work };
+                let load = ChainLoad {
+                    work_per_second: estimator.get_work_per_second(now),
+                    pending_work,
+                    ..Default::default()
+                };
                 let allowance = window.compute_allowance(load, BLOCK_TIME, now);
                 window.record_send(allowance.work, allowance, load, now);
                 unordered_work.push_back(allowance.work);

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use interlane_mempool::ClientId;
 use interlane_primitives::ChainId;
 use parking_lot::Mutex;
 use tokio::time::Instant;
@@ -15,6 +16,7 @@ use crate::query_pool::ThreadPermits;
 use crate::quota::Usage;
 
 pub struct Client {
+    pub id: ClientId,
     pub usage: Arc<Usage>,
     pub budget: ClientBudget,
     threads: Mutex<HashMap<ChainId, Arc<ThreadPermits>>>,
@@ -40,7 +42,13 @@ impl Clients {
     pub fn get_client(&self, address: IpAddr, config: &Config) -> Arc<Client> {
         let create_client = || {
             let budget = ClientBudget::new(config, Instant::now());
-            Arc::new(Client { usage: Arc::default(), budget, threads: Mutex::default(), heads: Mutex::default() })
+            Arc::new(Client {
+                id: address.into(),
+                usage: Arc::default(),
+                budget,
+                threads: Mutex::default(),
+                heads: Mutex::default(),
+            })
         };
         self.0.lock().entry(interlane_runtime::get_host_prefix(address)).or_insert_with(create_client).clone()
     }

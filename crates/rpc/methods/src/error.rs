@@ -4,7 +4,7 @@ use alloy_primitives::{Bytes, U64};
 use interlane_execution::{CallError, TransactionError};
 use interlane_history::HistoryError;
 use interlane_primitives::{Hash, MessageId};
-use interlane_rollup::{AdmissionError, NotReady};
+use interlane_rollup::{AdmissionError, NotReady, Overload};
 use interlane_rpc_types::ErrorCode;
 use interlane_wire::Refusal;
 use jsonrpsee::types::ErrorObjectOwned;
@@ -100,7 +100,13 @@ impl From<HistoryError> for RpcError {
 
 impl From<AdmissionError> for RpcError {
     fn from(error: AdmissionError) -> Self {
+        let borrow_error = |code: ErrorCode, message| Self(ErrorObjectOwned::borrowed(code as i32, message, None));
         let code = match error {
+            // A flood gets a million of these a second, so they are short and allocate nothing.
+            AdmissionError::Deferred => return borrow_error(ErrorCode::TransactionUnconfirmed, "queued unchecked"),
+            AdmissionError::Overloaded(Overload::ClientBacklog) => {
+                return borrow_error(ErrorCode::Overloaded, "overloaded, retry later: this address has a backlog");
+            }
             AdmissionError::NonceGap { expected, .. } => {
                 return Self::new(ErrorCode::NonceGap, &error).with_data(&U64::from(expected));
             }

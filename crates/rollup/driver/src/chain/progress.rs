@@ -365,6 +365,8 @@ impl Progress {
         ChainLoad {
             work_per_second: self.capacity.get_work_per_second(now),
             pending_work: if is_in_window { self.inputs.sum_work_after(completed_number) } else { u64::MAX },
+            completed_number,
+            commit_lag: self.get_arrival_after(completed_number).map_or(Duration::ZERO, |arrival| now - arrival),
         }
     }
 

@@ -14,8 +14,8 @@ use interlane_signatures::compute_keccak_hashes;
 use rayon::prelude::*;
 
 use super::queue::{MAX_JOB_SIZE, Request};
-use crate::pool::Candidate;
-use crate::{AdmissionError, ChainPool};
+use crate::pool::{Candidate, get_footprint};
+use crate::{AdmissionError, ChainPool, SubmitOptions};
 
 /// One chain's part of a job.
 pub(super) struct ChainRequests {
@@ -56,8 +56,17 @@ pub(super) fn admit_requests(job: Vec<ChainRequests>) {
 }
 
 impl ChainPool {
-    /// Runs the chain's own admission jobs, while it has enough requests for them.
+    /// Admits the chain's transactions, for as long as it is polled.
     pub async fn run_admission(self: Arc<Self>) -> Infallible {
+        tokio::select! {
+            biased;
+            never = self.run_jobs() => never,
+            never = self.run_refills() => never,
+        }
+    }
+
+    /// Runs the chain's own jobs, while it has enough requests for them.
+    async fn run_jobs(self: &Arc<Self>) -> Infallible {
         let mut jobs = FuturesUnordered::new();
         loop {
             while let Some(requests) = self.admission.queue.lock().take_job(jobs.len()) {
@@ -69,7 +78,7 @@ impl ChainPool {
                 );
             }
             if self.admission.queue.lock().has_remainder() {
-                self.context.small_queues.push_chain(&self);
+                self.context.small_queues.push_chain(self);
             }
             tokio::select! {
                 biased;
@@ -98,13 +107,16 @@ impl ChainPool {
     }
 
     fn create_candidates(&self, requests: &[Request], entries: Vec<Entry<Arc<Transaction>>>) -> Vec<Entry<Candidate>> {
-        let Some(Request { state, finalized_state, .. }) = requests.last() else { return Vec::new() };
+        let Some(Request { state, finalized_state, .. }) = requests.iter().max_by_key(|request| request.received_at)
+        else {
+            return Vec::new();
+        };
         let senders = entries.iter().filter_map(|entry| match entry {
             Entry::New(Ok(transaction)) => Some(transaction.sender),
             _ => None,
         });
         let (mut accounts, registry) = (state.get_accounts(senders).into_iter(), self.context.source.get_registry());
-        let mut create_candidate = |transaction: Arc<Transaction>, allows_gap| {
+        let mut create_candidate = |transaction: Arc<Transaction>, SubmitOptions { client, refuses_gaps, .. }| {
             let account = accounts.next().expect("get_accounts returns one account for each sender");
             let forced_chain = self.check_ledger_rules(&transaction)?;
             let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.id));
@@ -115,11 +127,19 @@ impl ChainPool {
             // The first comparison spares nearly every transaction the second read.
             let is_nonce_finalized = *nonce < account.nonce && *nonce < finalized_state.get_account(*sender).nonce;
             let finalized_number = finalized_state.header().number;
-            Ok(Candidate { transaction, account, is_nonce_finalized, finalized_number, forced_chain, allows_gap })
+            Ok(Candidate {
+                transaction,
+                client,
+                account,
+                is_nonce_finalized,
+                finalized_number,
+                forced_chain,
+                allows_gap: !refuses_gaps,
+            })
         };
-        let gap_flags = requests.iter().flat_map(|request| request.transactions.iter().map(|_| request.allows_gaps));
-        (entries.into_iter().zip(gap_flags))
-            .map(|(entry, allows_gap)| entry.and_then(|transaction| create_candidate(transaction, allows_gap)))
+        let options = requests.iter().flat_map(|request| request.transactions.iter().map(|_| request.options));
+        (entries.into_iter().zip(options))
+            .map(|(entry, options)| entry.and_then(|transaction| create_candidate(transaction, options)))
             .collect()
     }
 
@@ -143,15 +163,19 @@ impl ChainPool {
         metrics::histogram!("interlane_stage_seconds", "stage" => "admission").record(now - requests[0].received_at);
         let price = self.get_price();
         self.reclaim_finalized();
-        for Request { transactions, readiness, reply, .. } in requests {
-            let results = self.update_pool(|pool| {
+        for Request { transactions, options, readiness, reply, .. } in requests {
+            let (results, wasted_bytes) = self.update_pool(|pool| {
                 pool.set_price(price);
+                let mut wasted_bytes = -pool.compute_gap_excess();
                 let insert = |entry: Entry<Candidate>| match entry {
                     Entry::Repeat(hash) => Ok(hash),
                     Entry::New(candidate) => {
                         let candidate = candidate?;
-                        let hash = candidate.transaction.hash;
-                        match (pool.insert(candidate, now), &readiness) {
+                        let (hash, footprint) = (candidate.transaction.hash, get_footprint(&candidate.transaction));
+                        match (
+                            pool.insert(candidate, now).inspect_err(|_| wasted_bytes += footprint as isize),
+                            &readiness,
+                        ) {
                             (Ok(()), _) => Ok(hash),
                             // A lagging state can lack the sender's funds and its latest nonces, and has an old base fee.
                             (
@@ -167,8 +191,10 @@ impl ChainPool {
                         }
                     }
                 };
-                candidates.by_ref().take(transactions.len()).map(insert).collect()
+                let results = candidates.by_ref().take(transactions.len()).map(insert).collect();
+                (results, wasted_bytes + pool.compute_gap_excess())
             });
+            self.overload.record_waste(options.client, wasted_bytes, now);
             // The client may have disconnected.
             drop(reply.send(results));
         }

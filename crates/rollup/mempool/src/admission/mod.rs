@@ -2,7 +2,7 @@
 //!
 //! A refusal holds back all later nonces of its sender until the client retries, which takes seconds. So a slow chain
 //! refuses nothing: transactions wait in its pool, and `submission` sends them as fast as the chain executes. Only a
-//! full pool or a full `queue` refuses. A client without a response sends again, so the `jobs` outrank execution.
+//! full pool, a full `queue` or `overload` refuses. A client without a response sends again, so the `jobs` outrank execution.
 
 mod jobs;
 mod merging;
@@ -11,17 +11,18 @@ mod queue;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_consensus::Transaction as _;
-use interlane_execution::{Transaction, UnrecoveredTransaction};
+use interlane_execution::Transaction;
 use interlane_primitives::{Bytes, Hash};
-use interlane_runtime::CpuShare;
+use interlane_runtime::{CpuShare, Instant};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::merging::SmallQueues;
+pub(crate) use self::queue::MAX_JOB_SIZE;
 use self::queue::{Request, RequestQueue};
-use crate::{AdmissionError, ChainPool, DropCause, NotReady, Overload};
+use crate::overload::UncheckedFields;
+use crate::{AdmissionError, ChainPool, ClientId, DropCause, NotReady, Overload, SubmitOptions};
 
 /// The limit of [`ChainPool::wait_for_execution`], which a nonce gap or a change of leader reaches.
 const EXECUTION_TIMEOUT: Duration = Duration::from_millis(250);
@@ -34,7 +35,7 @@ const MAX_EXECUTION_WAITERS: usize = 96;
 const PROVISIONAL_TIMEOUT: Duration = Duration::from_millis(250);
 const PROVISIONAL_POLL_INTERVAL: Duration = Duration::from_millis(25);
 
-type AdmissionResult = Result<Hash, AdmissionError>;
+pub(crate) type AdmissionResult = Result<Hash, AdmissionError>;
 
 /// The requests of one chain that wait for their checks.
 pub(crate) struct Admission {
@@ -53,6 +54,15 @@ impl Default for Admission {
 }
 
 impl Admission {
+    pub fn has_capacity(&self, client: ClientId) -> bool {
+        self.queue.lock().check_capacity(client).is_ok()
+    }
+
+    /// Returns about how many transactions of `client` wait for their check, and since when.
+    pub fn get_client_backlog(&self, client: ClientId) -> (usize, Option<Instant>) {
+        self.queue.lock().get_client_backlog(client)
+    }
+
     /// Refuses the queued requests of a chain that has stopped.
     pub fn clear_requests(&self) {
         *self.queue.lock() = RequestQueue::default();
@@ -60,30 +70,52 @@ impl Admission {
 }
 
 impl ChainPool {
-    /// Admits signed transactions, and returns the hash or the refusal of each.
+    /// Admits signed transactions of this node or of its replicas, whatever their backlog, and returns the hash or the refusal of each.
     ///
     /// The node resubmits an admitted transaction until its nonce is finalized. Only a [`crate::TransactionLog`] stores it.
     pub async fn submit_transactions(self: &Arc<Self>, transactions: Vec<Bytes>) -> Vec<AdmissionResult> {
-        self.admit_transactions(transactions, true).await
+        self.admit_transactions(transactions, SubmitOptions::default()).await
     }
 
     /// Like [`Self::submit_transactions`], but refuses a transaction that would have to wait for a lower nonce.
     pub async fn submit_next_transaction(self: &Arc<Self>, transaction: Bytes) -> AdmissionResult {
-        self.admit_transactions(vec![transaction], false).await.remove(0)
+        self.admit_transactions(vec![transaction], SubmitOptions { refuses_gaps: true, ..Default::default() })
+            .await
+            .remove(0)
     }
 
-    async fn admit_transactions(self: &Arc<Self>, transactions: Vec<Bytes>, allows_gaps: bool) -> Vec<AdmissionResult> {
+    /// Like [`Self::submit_transactions`], for a client. While that has a backlog, they are deferred or refused unchecked.
+    pub async fn submit_for_client(
+        self: &Arc<Self>,
+        transactions: &[Bytes],
+        options: SubmitOptions,
+    ) -> Vec<AdmissionResult> {
+        let Some(known_results) = self.shed_transactions(transactions, options) else {
+            return self.admit_transactions(transactions.to_vec(), options).await;
+        };
+        record_refusals(known_results.iter().flatten());
+        let remainder = transactions.iter().zip(&known_results).filter(|(_, result)| result.is_none());
+        let mut results =
+            self.admit_transactions(remainder.map(|(raw, _)| raw.clone()).collect(), options).await.into_iter();
+        known_results.into_iter().filter_map(|result| result.or_else(|| results.next())).collect()
+    }
+
+    async fn admit_transactions(
+        self: &Arc<Self>,
+        transactions: Vec<Bytes>,
+        options: SubmitOptions,
+    ) -> Vec<AdmissionResult> {
         if transactions.is_empty() {
             return Vec::new();
         }
         let transaction_count = transactions.len();
-        let result = match self.queue_request(transactions, allows_gaps) {
+        let result = match self.queue_request(transactions, options) {
             Ok(receiver) => receiver.await.map_err(|_| AdmissionError::Interrupted),
             Err(error) => Err(error),
         };
         let mut results = result.unwrap_or_else(|error| vec![Err(error); transaction_count]);
         self.resolve_provisional(&mut results).await;
-        record_refusals(&results);
+        record_refusals(results.iter());
         results
     }
 
@@ -117,8 +149,7 @@ impl ChainPool {
     }
 
     fn record_refused_nonces(&self, transactions: Vec<Bytes>) {
-        let decoded = transactions.into_iter().flat_map(|raw| UnrecoveredTransaction::decode(raw, self.id));
-        let nonces = Vec::from_iter(decoded.map(|transaction| transaction.envelope().nonce()));
+        let nonces = Vec::from_iter(transactions.iter().filter_map(|raw| Some(UncheckedFields::parse(raw, 0)?.nonce)));
         self.update_pool(|pool| pool.record_unattributed_refusals(&nonces, self.context.runtime.now()));
     }
 
@@ -178,33 +209,24 @@ impl ChainPool {
 
     /// Returns whether a new transaction will wait in the pool for longer than [`Self::wait_for_execution`] would.
     fn has_backlog(&self) -> bool {
-        let oldest = self.lock_pool().get_oldest_outgoing_time();
-        oldest.is_some_and(|time| self.context.runtime.now() > time + EXECUTION_TIMEOUT)
+        self.lock_pool().has_backlog(self.context.runtime.now())
     }
 
-    fn queue_request(
+    pub(crate) fn queue_request(
         self: &Arc<Self>,
         transactions: Vec<Bytes>,
-        allows_gaps: bool,
+        options: SubmitOptions,
     ) -> Result<oneshot::Receiver<Vec<AdmissionResult>>, AdmissionError> {
         let (finalized_state, state) = self.source.get_admission_states()?;
         let ((reply, receiver), received_at) = (oneshot::channel(), self.context.runtime.now());
         let readiness = self.source.check_ready();
         let mut queue = self.admission.queue.lock();
-        if let Err(overload) = queue.check_capacity() {
+        if let Err(overload) = queue.check_capacity(options.client) {
             drop(queue);
             self.record_refused_nonces(transactions);
             return Err(overload.into());
         }
-        queue.push_request(Request {
-            state,
-            finalized_state,
-            readiness,
-            transactions,
-            allows_gaps,
-            received_at,
-            reply,
-        });
+        queue.push_request(Request { state, finalized_state, readiness, transactions, options, received_at, reply });
         let has_remainder = queue.has_remainder();
         drop(queue);
         if has_remainder {
@@ -216,13 +238,13 @@ impl ChainPool {
     }
 }
 
-fn record_refusals(results: &[AdmissionResult]) {
-    let reasons = results.iter().filter_map(|result| match result {
+fn record_refusals<'a>(results: impl Iterator<Item = &'a AdmissionResult> + Clone) {
+    let reasons = results.clone().filter_map(|result| match result {
         Err(AdmissionError::Overloaded(overload)) => Some(overload.get_label()),
         Err(AdmissionError::NotReady(_) | AdmissionError::Interrupted) => Some("not_ready"),
         _ => None,
     });
-    let underpriced = results.iter().filter(|result| matches!(result, Err(AdmissionError::FeeCapTooLow { .. })));
+    let underpriced = results.filter(|result| matches!(result, Err(AdmissionError::FeeCapTooLow { .. })));
     if let count @ 1.. = underpriced.count() {
         metrics::counter!("interlane_rollup_underpriced_refusals_total").increment(count as u64);
     }

@@ -1,6 +1,6 @@
-//! One chain's requests that wait for the recovery of their senders, and their division into jobs.
+//! One chain's requests that wait for the recovery of their senders, and their division into jobs. Clients take turns.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 
 use interlane_execution::ChainState;
 use interlane_primitives::Bytes;
@@ -8,18 +8,20 @@ use interlane_runtime::Instant;
 use tokio::sync::oneshot;
 
 use super::AdmissionResult;
-use crate::{NotReady, Overload};
+use crate::{ClientId, NotReady, Overload, SubmitOptions};
 
 const MAX_QUEUED_TRANSACTIONS: usize = 32_768;
 /// About 128 MiB. A request stays in the queue after its client has disconnected, outside the server's memory budget.
 const MAX_QUEUED_SIZE: usize = 65_536;
+/// A client whose requests have less than this size may exceed both limits by half.
+const RESERVED_CLIENT_SIZE: usize = 1_024;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
 pub(super) const MAX_JOBS: usize = 12;
 /// A transaction has the size 1, and 1 more for each this many bytes, which take as long to hash as a recovery does.
 const BYTES_PER_SIZE: usize = 2048;
 /// A job takes no further request once it has this size. It takes more the longer the queue is.
 pub(super) const MIN_JOB_SIZE: usize = 96;
-pub(super) const MAX_JOB_SIZE: usize = 256;
+pub(crate) const MAX_JOB_SIZE: usize = 256;
 
 pub(super) struct Request {
     pub state: ChainState,
@@ -27,7 +29,7 @@ pub(super) struct Request {
     /// An error means that the states lag.
     pub readiness: Result<(), NotReady>,
     pub transactions: Vec<Bytes>,
-    pub allows_gaps: bool,
+    pub options: SubmitOptions,
     pub received_at: Instant,
     pub reply: oneshot::Sender<Vec<AdmissionResult>>,
 }
@@ -39,24 +41,61 @@ impl Request {
 }
 
 #[derive(Default)]
-pub(super) struct RequestQueue {
+struct ClientRequests {
     requests: VecDeque<Request>,
+    size: usize,
+}
+
+#[derive(Default)]
+pub(super) struct RequestQueue {
+    /// No entry is empty.
+    clients: BTreeMap<ClientId, ClientRequests>,
+    /// The keys of `clients`, in the order of their turns.
+    turns: VecDeque<ClientId>,
     transaction_count: usize,
     size: usize,
 }
 
 impl RequestQueue {
-    pub fn check_capacity(&self) -> Result<(), Overload> {
-        if self.transaction_count >= MAX_QUEUED_TRANSACTIONS || self.size >= MAX_QUEUED_SIZE {
+    pub fn check_capacity(&self, client: ClientId) -> Result<(), Overload> {
+        let halves = if self.get_client_backlog(client).0 < RESERVED_CLIENT_SIZE { 3 } else { 2 };
+        if self.transaction_count >= MAX_QUEUED_TRANSACTIONS / 2 * halves || self.size >= MAX_QUEUED_SIZE / 2 * halves {
             return Err(Overload::AdmissionQueueFull { limit: MAX_QUEUED_TRANSACTIONS });
         }
         Ok(())
     }
 
+    /// Returns the size of the client's requests, and the arrival of the oldest.
+    pub fn get_client_backlog(&self, client: ClientId) -> (usize, Option<Instant>) {
+        self.clients
+            .get(&client)
+            .map_or((0, None), |own| (own.size, own.requests.front().map(|oldest| oldest.received_at)))
+    }
+
     pub fn push_request(&mut self, request: Request) {
+        let (size, client) = (request.compute_size(), request.options.client);
         self.transaction_count += request.transactions.len();
-        self.size += request.compute_size();
-        self.requests.push_back(request);
+        self.size += size;
+        let own = self.clients.entry(client).or_default();
+        self.turns.extend(own.requests.is_empty().then_some(client));
+        own.size += size;
+        own.requests.push_back(request);
+    }
+
+    fn pop_request(&mut self) -> Option<Request> {
+        let client = self.turns.pop_front()?;
+        let own = self.clients.get_mut(&client)?;
+        let request = own.requests.pop_front()?;
+        let size = request.compute_size();
+        own.size -= size;
+        if own.requests.is_empty() {
+            self.clients.remove(&client);
+        } else {
+            self.turns.push_back(client);
+        }
+        self.transaction_count -= request.transactions.len();
+        self.size -= size;
+        Some(request)
     }
 
     /// Returns whether there are requests, but too few for a job of their own.
@@ -66,8 +105,8 @@ impl RequestQueue {
 
     /// Returns all requests and their size, if [`Self::has_remainder`].
     pub fn take_remainder(&mut self) -> Option<(Vec<Request>, usize)> {
-        let Self { requests, size, .. } = self.has_remainder().then(|| std::mem::take(self))?;
-        Some((requests.into(), size))
+        let size = self.has_remainder().then_some(self.size)?;
+        Some((std::iter::from_fn(|| self.pop_request()).collect(), size))
     }
 
     /// Returns the requests of the chain's next job, if there are enough.
@@ -76,14 +115,8 @@ impl RequestQueue {
             return None;
         }
         let job_size = (self.size / MAX_JOBS).clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
-        let (mut job, mut taken_size) = (Vec::new(), 0);
-        while let Some(request) = self.requests.pop_front_if(|_| taken_size < job_size) {
-            taken_size += request.compute_size();
-            self.transaction_count -= request.transactions.len();
-            job.push(request);
-        }
-        self.size -= taken_size;
-        Some(job)
+        let remaining_size = self.size - job_size;
+        Some(std::iter::from_fn(|| (self.size > remaining_size).then(|| self.pop_request())?).collect())
     }
 }
 
@@ -93,8 +126,13 @@ mod tests {
 
     #[test]
     fn a_few_large_transactions_fill_the_queue() {
-        let create_queue = |byte_count| RequestQueue { size: byte_count / BYTES_PER_SIZE, ..RequestQueue::default() };
-        assert!(create_queue(64 << 20).check_capacity().is_ok());
-        assert!(create_queue(128 << 20).check_capacity().is_err());
+        let (heavy, light) = (ClientId::default(), ClientId::from(std::net::IpAddr::from([192, 0, 2, 1])));
+        let check_clients = |byte_count| {
+            let size = byte_count / BYTES_PER_SIZE;
+            let clients = [(heavy, ClientRequests { size, ..ClientRequests::default() })].into();
+            let queue = RequestQueue { clients, size, ..RequestQueue::default() };
+            [heavy, light].map(|client| queue.check_capacity(client).is_ok())
+        };
+        assert_eq!([64 << 20, 128 << 20, 192 << 20].map(check_clients), [[true, true], [false, true], [false, false]]);
     }
 }

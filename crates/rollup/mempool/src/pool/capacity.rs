@@ -6,6 +6,7 @@ use interlane_execution::Transaction;
 use interlane_primitives::Address;
 
 use super::{Candidate, DropCause, Pool, get_priority_fee};
+use crate::ClientId;
 use crate::error::Overload;
 
 /// A chain's gapped transactions may always fill its capacity divided by this, whatever other chains hold.
@@ -21,6 +22,16 @@ impl Pool {
         self.used_bytes > self.limits.capacity_bytes / 2
     }
 
+    pub fn accepts_new_senders(&self) -> bool {
+        self.used_bytes <= self.limits.capacity_bytes - self.limits.capacity_bytes / 4
+    }
+
+    /// Returns whether the pool is about to refuse new senders, and `client` has over a quarter of its backlog.
+    pub fn is_filled_by(&self, client: ClientId) -> bool {
+        self.used_bytes > self.limits.capacity_bytes / 16 * 11
+            && self.get_client_gas(client) > self.get_queued_gas() / 4
+    }
+
     /// As the pool fills, it refuses a sender that holds much of it, then new senders, and only then all others.
     /// A transaction that pays more than the cheapest ones takes their place.
     pub(super) fn check_capacity(
@@ -30,7 +41,7 @@ impl Pool {
         next_nonce: u64,
     ) -> Result<(), Overload> {
         let priority_fee = get_priority_fee(transaction, self.base_fee);
-        let pays_more = priority_fee > self.schedule.get_lowest_fee().unwrap_or(0);
+        let pays_more = priority_fee > self.get_lowest_fee();
         let (capacity, used_bytes) = (self.limits.capacity_bytes, self.used_bytes + footprint);
         let limit = MIN_SENDER_SHARE_BYTES.max(capacity / 4);
         match self.senders.get(&transaction.sender) {
@@ -41,7 +52,7 @@ impl Pool {
             Some(queue) if used_bytes > capacity / 2 && queue.byte_count > limit => {
                 Err(Overload::SenderShareFull { limit })
             }
-            None if self.used_bytes > capacity - capacity / 4 && !pays_more => Err(Overload::NewSender),
+            None if !self.accepts_new_senders() && !pays_more => Err(Overload::NewSender),
             _ => Ok(()),
         }?;
         self.evict_cheaper(transaction.sender, priority_fee, footprint)

@@ -3,7 +3,7 @@
 use interlane_execution::Transaction;
 use interlane_primitives::{Address, ChainId, Hash};
 
-use super::generations::Generations;
+use crate::generations::Generations;
 
 /// The records of one generation. Each count fills a hash table exactly, of 58 MiB and of 7 MiB.
 const GENERATION_LENGTH: usize = 7 << 17;

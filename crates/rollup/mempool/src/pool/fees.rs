@@ -26,6 +26,11 @@ impl Pool {
         self.schedule.get_gas()
     }
 
+    /// Returns the lowest priority fee of the transactions that wait to be sent.
+    pub fn get_lowest_fee(&self) -> u128 {
+        self.schedule.get_lowest_fee().unwrap_or(0)
+    }
+
     pub(super) fn check_fee_cap(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let actual = transaction.max_fee_per_gas;
         // The queue adds less than this, so most transactions are spared the exponential.

@@ -8,7 +8,6 @@ mod capacity;
 mod dropped;
 mod fees;
 mod forced_calls;
-mod generations;
 mod refusals;
 mod schedule;
 mod shares;
@@ -35,12 +34,17 @@ use self::fees::get_priority_fee;
 use self::refusals::RefusedNonces;
 use self::schedule::{Release, Schedule};
 use self::shares::{Share, Shares};
+use crate::ClientId;
 use crate::error::{AdmissionError, Overload};
 use crate::price::Price;
 use crate::window::{Allowance, compute_work};
 
 /// How far a gapped nonce may be above the sender's next nonce.
 const MAX_NONCE_GAP: u64 = 65_536;
+/// A backlog on another node can cause a gap up to this, so the refusal is temporary.
+const MAX_TEMPORARY_GAP: u64 = 1 << 32;
+/// The pool has a backlog once a transaction has waited this long to be sent.
+const BACKLOG_WAIT: Duration = Duration::from_millis(250);
 /// Estimated memory of one transaction beside its bytes.
 const TRANSACTION_OVERHEAD_BYTES: usize = 512;
 /// The resubmission timeout doubles at most this many times.
@@ -71,6 +75,7 @@ pub(crate) struct SharedPoolState {
 /// A transaction for the pool, with what the chain's states say of its sender.
 pub(crate) struct Candidate {
     pub transaction: Arc<Transaction>,
+    pub client: ClientId,
     /// The sender's, in the pending state.
     pub account: Account,
     /// Whether the finalized state has used the transaction's nonce.
@@ -92,6 +97,8 @@ pub(crate) struct Timer {
 struct SenderQueue {
     /// By nonce.
     transactions: BTreeMap<u64, Arc<Transaction>>,
+    /// That of the newest admission.
+    client: ClientId,
     /// The nonce after the last released transaction.
     next_nonce: u64,
     /// The nonce after the last sent transaction.
@@ -134,6 +141,7 @@ impl SenderQueue {
     fn new(nonce: u64, now: Instant) -> Self {
         Self {
             transactions: BTreeMap::new(),
+            client: ClientId::default(),
             next_nonce: nonce,
             sent_nonce: nonce,
             resubmitted_nonces: BTreeSet::new(),
@@ -198,7 +206,7 @@ pub(crate) struct Pool {
     shared: Arc<SharedPoolState>,
 }
 
-fn get_footprint(transaction: &Transaction) -> usize {
+pub(crate) fn get_footprint(transaction: &Transaction) -> usize {
     transaction.raw.len() + TRANSACTION_OVERHEAD_BYTES
 }
 
@@ -230,7 +238,7 @@ impl Pool {
 
     /// Returns whether the pool has no transaction and no timer.
     pub fn is_idle(&self) -> bool {
-        self.timers.is_empty() && self.get_oldest_outgoing_time().is_none()
+        self.timers.is_empty() && !self.has_outgoing()
     }
 
     pub fn get_transaction(&self, hash: &Hash) -> Option<&Arc<Transaction>> {
@@ -286,12 +294,13 @@ impl Pool {
         if self.by_hash.contains_key(&hash) {
             return Ok(());
         }
-        self.check_insertion(&candidate)?;
-        let Candidate { transaction, account: state, finalized_number, forced_chain, .. } = candidate;
+        self.check_insertion(&candidate, now)?;
+        let Candidate { transaction, client, account: state, finalized_number, forced_chain, .. } = candidate;
         self.remove_transaction(sender, nonce, |_| Some(DropCause::Replaced));
         let is_new_sender = !self.senders.contains_key(&sender);
         let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
         queue.transactions.insert(nonce, transaction.clone());
+        queue.client = client;
         queue.reserved_cost += transaction.compute_max_cost();
         let footprint = get_footprint(&transaction);
         self.used_bytes += footprint;
@@ -350,7 +359,7 @@ impl Pool {
         }
     }
 
-    fn check_insertion(&mut self, candidate: &Candidate) -> Result<(), AdmissionError> {
+    fn check_insertion(&mut self, candidate: &Candidate, now: Instant) -> Result<(), AdmissionError> {
         let Candidate { ref transaction, account: state, is_nonce_finalized, allows_gap, .. } = *candidate;
         let Transaction { sender, nonce, .. } = **transaction;
         if is_nonce_finalized {
@@ -375,16 +384,23 @@ impl Pool {
             return Err(AdmissionError::NonceGap { sender, expected: next_nonce, actual: nonce });
         }
         if total_cost > U256::from(state.balance) {
+            // Without the backlog, the lower nonces would have executed, and paid less than their maximum cost.
+            if transaction.compute_max_cost() <= U256::from(state.balance) && self.has_backlog(now) {
+                return Err(Overload::FundsReserved.into());
+            }
             return Err(AdmissionError::InsufficientFunds {
                 expected: total_cost.saturating_to(),
                 actual: state.balance,
             });
         }
-        if nonce.saturating_sub(next_nonce) > MAX_NONCE_GAP {
-            return Err(AdmissionError::NonceTooHigh { expected: next_nonce + MAX_NONCE_GAP, actual: nonce });
+        let (expected, actual) = (next_nonce + MAX_NONCE_GAP, nonce);
+        if nonce.saturating_sub(next_nonce) > MAX_TEMPORARY_GAP {
+            return Err(AdmissionError::NonceTooHigh { expected, actual });
+        } else if actual > expected {
+            return Err(Overload::GapTooLarge { expected, actual }.into());
         }
         let footprint = get_footprint(transaction);
-        if let Some(missing) = self.refused.find_missing(&sender, next_nonce).filter(|&missing| missing < nonce)
+        if let Some(missing) = self.refused.find_missing(&sender, next_nonce, now).filter(|&missing| missing < nonce)
             && !self.senders.get(&sender).is_some_and(|queue| queue.transactions.contains_key(&missing))
         {
             return Err(Overload::PredecessorRefused { nonce: missing }.into());
@@ -393,7 +409,7 @@ impl Pool {
         let result = result.and_then(|()| self.check_forced_capacity(candidate, footprint));
         let result =
             result.and_then(|()| if nonce > next_nonce { self.free_gap_capacity(sender, footprint) } else { Ok(()) });
-        Ok(result.inspect_err(|_| self.refused.record_refusal(sender, nonce, next_nonce))?)
+        Ok(result.inspect_err(|_| self.refused.record_refusal(sender, nonce, next_nonce, now))?)
     }
 
     fn set_gapped_bytes(&mut self, byte_count: usize) {
@@ -423,7 +439,10 @@ impl Pool {
         }
         let is_released = next_nonce > first_nonce;
         if is_released {
-            self.schedule.push_release(queue.unsent_fee, Release { time: now, sender, end_nonce: next_nonce, gas });
+            self.schedule.push_release(
+                queue.unsent_fee,
+                Release { time: now, sender, client: queue.client, end_nonce: next_nonce, gas },
+            );
             queue.released_at = now;
         }
         let crossed = queue.transactions.range(next_nonce.min(queue.next_nonce)..next_nonce.max(queue.next_nonce));
@@ -637,6 +656,24 @@ impl Pool {
             queue.record_balance_check(now);
         }
         self.release_from(sender, state.nonce, now)
+    }
+
+    pub fn has_outgoing(&self) -> bool {
+        !self.returned.is_empty() || !self.schedule.is_empty()
+    }
+
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        self.get_oldest_outgoing_time().is_some_and(|time| now > time + BACKLOG_WAIT)
+    }
+
+    /// Returns the declared gas of the client's transactions that wait to be sent.
+    pub fn get_client_gas(&self, client: ClientId) -> u64 {
+        self.schedule.get_client_gas(client)
+    }
+
+    /// Returns the gapped bytes minus the released ones.
+    pub fn compute_gap_excess(&self) -> isize {
+        2 * self.gapped_bytes as isize - self.used_bytes as isize
     }
 
     /// Returns since when a transaction has been waiting to be sent, if any is.

@@ -5,20 +5,25 @@
 //! such a nonce may also just have overtaken its predecessor. It is *provisional*: it enters the pool, and is withdrawn
 //! before the response unless its gap closes.
 
+use std::time::Duration;
+
 use interlane_execution::Transaction;
 use interlane_primitives::{Address, Hash};
 use interlane_runtime::Instant;
 
-use super::generations::Generations;
 use super::{DropCause, Pool};
+use crate::generations::Generations;
 
-/// The records of one generation. Each count fills a hash table exactly, of 17 MiB and of 3 MiB.
+/// A refusal counts for this long. A busy sender's new nonces are always ahead of its retries, so each refused successor
+/// opens the next gap, and a longer time would keep it refused after the overload.
+const REFUSAL_LIFETIME: Duration = Duration::from_secs(5);
+/// The records of one generation. Each count fills a hash table exactly, of 21 MiB and of 3 MiB.
 const SENDER_GENERATION_LENGTH: usize = 7 << 16;
 const NONCE_GENERATION_LENGTH: usize = 7 << 14;
 
 pub(super) struct RefusedNonces {
-    /// The lowest refused nonce of each sender.
-    by_sender: Generations<Address, u64>,
+    /// The lowest refused nonce of each sender, and until when it counts.
+    by_sender: Generations<Address, (u64, Instant)>,
     /// Until when each nonce of an unknown sender counts as refused.
     unattributed: Generations<u64, Instant>,
 }
@@ -34,13 +39,14 @@ impl Default for RefusedNonces {
 
 impl RefusedNonces {
     /// Returns the refused nonce of `sender`, unless it is below `next_nonce` and so has been sent again.
-    pub fn find_missing(&self, sender: &Address, next_nonce: u64) -> Option<u64> {
-        self.by_sender.find_record(sender).filter(|&nonce| nonce >= next_nonce)
+    pub fn find_missing(&self, sender: &Address, next_nonce: u64, now: Instant) -> Option<u64> {
+        let (nonce, expiry) = self.by_sender.find_record(sender)?;
+        (nonce >= next_nonce && now < expiry).then_some(nonce)
     }
 
-    pub fn record_refusal(&mut self, sender: Address, nonce: u64, next_nonce: u64) {
-        let lowest = self.find_missing(&sender, next_nonce).map_or(nonce, |missing| missing.min(nonce));
-        self.by_sender.insert_record(sender, lowest);
+    pub fn record_refusal(&mut self, sender: Address, nonce: u64, next_nonce: u64, now: Instant) {
+        let lowest = self.find_missing(&sender, next_nonce, now).map_or(nonce, |missing| missing.min(nonce));
+        self.by_sender.insert_record(sender, (lowest, now + REFUSAL_LIFETIME));
     }
 
     pub fn has_unattributed(&self, nonce: u64, now: Instant) -> bool {
@@ -52,7 +58,7 @@ impl Pool {
     /// Records that transactions with `nonces` were refused before the recovery of their senders.
     pub fn record_unattributed_refusals(&mut self, nonces: &[u64], now: Instant) {
         for &nonce in nonces {
-            self.refused.unattributed.insert_record(nonce, now + self.limits.gap_timeout);
+            self.refused.unattributed.insert_record(nonce, now + REFUSAL_LIFETIME);
         }
     }
 

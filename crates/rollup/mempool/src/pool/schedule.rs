@@ -1,20 +1,30 @@
-//! The order in which a pool's senders are served: by priority fee, then new before deferred, then by cohort and age.
+//! The order in which a pool's senders are served: by priority fee, then new before deferred, then by client, cohort and age.
 //!
 //! After a burst, first come first served would make every new transaction wait for the whole backlog. During one,
 //! a share for each sender would favour whoever has the most wallets. So new transactions take turns by *cohort*, the
-//! order of magnitude of their nonce: the wallets of a flood are alike, and fill only their own cohorts.
+//! order of magnitude of their nonce: the wallets of a flood are alike, and fill only their own cohorts. Clients take
+//! turns likewise, hashed into *lanes*.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use alloy_primitives::map::HashMap;
 use interlane_primitives::Address;
 use interlane_runtime::Instant;
+
+use crate::ClientId;
+
+const LANE_COUNT: usize = 32;
+
+/// A lane, and a cohort in it.
+type Turn = (usize, u8);
 
 /// Asks for the unsent transactions of `sender` below `end_nonce` to be sent.
 #[derive(Clone, Copy)]
 pub(super) struct Release {
     pub time: Instant,
     pub sender: Address,
+    pub client: ClientId,
     pub end_nonce: u64,
     /// The gas limits of the transactions that it added.
     pub gas: u64,
@@ -23,10 +33,11 @@ pub(super) struct Release {
 /// The releases with one priority fee, oldest first.
 #[derive(Default)]
 struct FeeLevel {
-    /// By cohort. No queue is empty.
-    new: BTreeMap<u32, VecDeque<Release>>,
-    /// The first cohort from this one on has the next turn.
-    cursor: u32,
+    /// No queue is empty.
+    new: BTreeMap<Turn, VecDeque<Release>>,
+    /// The first lane from this one on has the next turn, and in it the first cohort from its own cursor on.
+    lane_cursor: usize,
+    cohort_cursors: [u8; LANE_COUNT],
     deferred: VecDeque<Release>,
 }
 
@@ -35,15 +46,16 @@ impl FeeLevel {
         self.new.is_empty() && self.deferred.is_empty()
     }
 
-    fn find_next_cohort(&self) -> Option<u32> {
-        self.new.range(self.cursor..).chain(&self.new).next().map(|(&cohort, _)| cohort)
+    fn find_next_turn(&self) -> Option<Turn> {
+        let first @ (lane, _) = *self.new.range((self.lane_cursor, 0)..).chain(&self.new).next()?.0;
+        Some(self.new.range((lane, self.cohort_cursors[lane])..(lane + 1, 0)).next().map_or(first, |(&turn, _)| turn))
     }
 
-    fn pop_new(&mut self, cohort: u32) -> Option<Release> {
-        let queue = self.new.get_mut(&cohort)?;
+    fn pop_new(&mut self, turn: Turn) -> Option<Release> {
+        let queue = self.new.get_mut(&turn)?;
         let release = queue.pop_front();
         if queue.is_empty() {
-            self.new.remove(&cohort);
+            self.new.remove(&turn);
         }
         release
     }
@@ -54,13 +66,29 @@ pub(super) struct Schedule {
     /// By priority fee. No level is empty.
     levels: BTreeMap<u128, FeeLevel>,
     gas: u64,
+    gas_by_client: HashMap<ClientId, u64>,
 }
 
 impl Schedule {
     pub fn push_release(&mut self, priority_fee: u128, release: Release) {
         self.gas += release.gas;
-        let cohort = release.end_nonce.max(1).ilog2();
-        self.levels.entry(priority_fee).or_default().new.entry(cohort).or_default().push_back(release);
+        *self.gas_by_client.entry(release.client).or_default() += release.gas;
+        let turn = (release.client.select_bucket(LANE_COUNT), release.end_nonce.max(1).ilog2() as u8);
+        self.levels.entry(priority_fee).or_default().new.entry(turn).or_default().push_back(release);
+    }
+
+    fn subtract_gas(&mut self, release: &Release) {
+        self.gas -= release.gas;
+        let remainder = self.gas_by_client.remove(&release.client).unwrap_or(0) - release.gas;
+        self.gas_by_client.extend((remainder > 0).then_some((release.client, remainder)));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.levels.is_empty()
+    }
+
+    pub fn get_client_gas(&self, client: ClientId) -> u64 {
+        self.gas_by_client.get(&client).copied().unwrap_or(0)
     }
 
     pub fn get_gas(&self) -> u64 {
@@ -78,9 +106,11 @@ impl Schedule {
         let Some(mut entry) = self.levels.first_entry() else { return };
         let level = entry.get_mut();
         let release = level.deferred.pop_back().or_else(|| level.pop_new(*level.new.keys().next_back()?));
-        self.gas -= release.map_or(0, |release| release.gas);
         if level.is_empty() {
             entry.remove();
+        }
+        if let Some(release) = release {
+            self.subtract_gas(&release);
         }
     }
 
@@ -97,12 +127,12 @@ impl Schedule {
     /// Defers the releases that have waited for `max_wait`, and returns the next one with whether it is deferred.
     pub fn find_next(&mut self, max_wait: Duration, now: Instant) -> Option<(Release, bool)> {
         let level = self.levels.values_mut().next_back()?;
-        while let Some(cohort) = level.find_next_cohort() {
-            let release = level.new[&cohort][0];
+        while let Some(turn) = level.find_next_turn() {
+            let release = level.new[&turn][0];
             if now - release.time <= max_wait {
                 return Some((release, false));
             }
-            level.pop_new(cohort);
+            level.pop_new(turn);
             level.deferred.push_back(release);
         }
         level.deferred.front().map(|&release| (release, true))
@@ -120,16 +150,15 @@ impl Schedule {
     pub fn remove_next(&mut self) -> Option<Release> {
         let mut entry = self.levels.last_entry()?;
         let level = entry.get_mut();
-        let release = if let Some(cohort) = level.find_next_cohort() {
-            level.cursor = cohort + 1;
-            level.pop_new(cohort)
+        let release = if let Some(turn) = level.find_next_turn() {
+            (level.lane_cursor, level.cohort_cursors[turn.0]) = (turn.0 + 1, turn.1 + 1);
+            level.pop_new(turn)
         } else {
             level.deferred.pop_front()
         };
-        self.gas -= release.map_or(0, |release| release.gas);
         if level.is_empty() {
             entry.remove();
         }
-        release
+        release.inspect(|release| self.subtract_gas(release))
     }
 }

@@ -47,7 +47,15 @@ fn create_state(nonce: u64) -> Account {
 fn create_candidate(nonce: u64, max_cost: Amount, state_nonce: u64) -> Candidate {
     let (transaction, account) = (create_transaction(nonce, max_cost), create_state(state_nonce));
     let is_nonce_finalized = nonce < state_nonce.saturating_sub(1);
-    Candidate { transaction, account, is_nonce_finalized, finalized_number: 4, forced_chain: None, allows_gap: true }
+    Candidate {
+        transaction,
+        client: ClientId::default(),
+        account,
+        is_nonce_finalized,
+        finalized_number: 4,
+        forced_chain: None,
+        allows_gap: true,
+    }
 }
 
 /// Returns a transaction of the sender with `sender_index`, which is not [`SENDER`].
@@ -627,4 +635,25 @@ fn a_transaction_that_was_pooled_after_its_execution_is_sent_only_after_a_rollba
         pool.apply_finalized([&*create_transaction(1, 1)].into_iter());
         assert_eq!((pool.used_bytes, pool.gapped_bytes), (0, 0));
     }
+}
+
+#[test]
+fn a_refusal_holds_back_successors_for_seconds_only() {
+    let (mut pool, start) = (create_pool(), Instant::default());
+    pool.record_unattributed_refusals(&[0], start);
+    pool.refused.record_refusal(Address::repeat_byte(1), 0, 0, start);
+    let refusal = Err(Overload::PredecessorRefused { nonce: 0 }.into());
+    assert_eq!(insert_from(&mut pool, 1, 1, 0, start + 4 * TIMEOUT), refusal);
+    assert_eq!(insert_from(&mut pool, 1, 2, 0, start + 5 * TIMEOUT), Ok(()));
+    assert_eq!(pool.find_provisional_gap(&Hash::repeat_byte(12)), None);
+}
+
+#[test]
+fn a_backlog_refuses_no_valid_transaction_for_good() {
+    let (mut pool, start) = (create_pool(), Instant::default());
+    pool.insert(create_candidate(0, 60, 0), start).unwrap();
+    let mut is_retryable =
+        |nonce, cost| pool.insert(create_candidate(nonce, cost, 0), start + TIMEOUT).unwrap_err().is_retryable();
+    assert!(is_retryable(MAX_NONCE_GAP + 2, 1) && is_retryable(1, 60));
+    assert!(!is_retryable(MAX_TEMPORARY_GAP + 2, 1) && !is_retryable(1, 101));
 }

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use alloy_primitives::{U64, keccak256};
 use interlane_execution::Transaction;
+use interlane_mempool::SubmitOptions;
 use interlane_primitives::{Address, Bytes, Hash};
-use interlane_rollup::{AdmissionError, ChainHandle, PastState};
+use interlane_rollup::{AdmissionError, ChainHandle, Overload, PastState};
 use interlane_rpc_types::{ErrorCode, SendResult};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
@@ -31,6 +32,16 @@ const NONCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_REVIEW_DURATION: Duration = Duration::from_secs(2);
 
 type AdmissionResult = std::result::Result<Hash, AdmissionError>;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum SendMethod {
+    /// One `eth_sendRawTransaction`.
+    Single,
+    /// Those of a JSON-RPC batch.
+    Batch,
+    /// `interlane_sendRawTransactions`.
+    List,
+}
 
 /// A transaction that the node has pooled, or has found in a block.
 #[derive(Clone, Copy)]
@@ -116,7 +127,7 @@ fn describe_unchecked_nonce(hash: Hash, cause: &dyn std::fmt::Display) -> RpcErr
 impl Chain {
     /// Answers `eth_sendRawTransaction`, once the transaction outlives a restart.
     pub(super) async fn submit_transaction(&self, transaction: Bytes) -> Result<Hash> {
-        self.submit_all(vec![transaction], false).await.remove(0)
+        self.submit_all(vec![transaction], SendMethod::Single).await.remove(0)
     }
 
     /// Returns one result for each of `transactions`, once they are ordered if that is soon.
@@ -124,8 +135,7 @@ impl Chain {
     /// A sender of batches has many nonces in flight. If an answered one were lost with this node, all later ones would
     /// wait for the sender's timeout (`journal/decisions/catching-up-under-load.md`).
     pub async fn submit_batch(&self, transactions: Vec<Bytes>) -> Vec<Result<Hash>> {
-        Caller::get_current().has_sent_batch.store(true, Ordering::Relaxed);
-        self.submit_all(transactions, true).await
+        self.submit_all(transactions, SendMethod::Batch).await
     }
 
     /// Answers `interlane_sendRawTransactions`.
@@ -136,19 +146,26 @@ impl Chain {
             return Err(RpcError::new(ErrorCode::InvalidParameters, message));
         }
         Caller::get_current().reserve_answer(actual * PREPAID_ENTRY_BYTES)?;
-        let results = self.submit_batch(transactions.into_iter().map(|raw| raw.0).collect()).await;
+        let results = self.submit_all(transactions.into_iter().map(|raw| raw.0).collect(), SendMethod::List).await;
         Ok(results
             .into_iter()
             .map(|result| result.map_or_else(|error| SendResult::Error(error.0), SendResult::Hash))
             .collect())
     }
 
-    async fn submit_all(&self, transactions: Vec<Bytes>, waits_for_ordering: bool) -> Vec<Result<Hash>> {
+    async fn submit_all(&self, transactions: Vec<Bytes>, method: SendMethod) -> Vec<Result<Hash>> {
+        let (caller, waits_for_ordering) = (Caller::get_current(), method != SendMethod::Single);
+        caller.has_sent_batch.fetch_or(waits_for_ordering, Ordering::Relaxed);
+        let options = SubmitOptions {
+            client: caller.client.id,
+            refuses_gaps: false,
+            allows_deferral: method == SendMethod::List,
+        };
         let handle = match self.get_handle() {
             Ok(handle) => handle,
             Err(error) => return vec![Err(error); transactions.len()],
         };
-        let mut results = handle.submit_transactions(transactions.clone()).await;
+        let mut results = handle.pool().submit_for_client(&transactions, options).await;
         if waits_for_ordering {
             handle.pool().wait_for_execution(&mut results).await;
         }
@@ -226,7 +243,12 @@ impl Chain {
         let review_result = |(index, (transaction, result)): (usize, (&Bytes, AdmissionResult))| {
             let error = match result {
                 Ok(hash) => return Ok(hash.into()),
-                Err(error @ AdmissionError::Invalid(_)) => return Err(error.into()),
+                // The pool has been searched for an unchecked transaction already.
+                Err(
+                    error @ (AdmissionError::Invalid(_)
+                    | AdmissionError::Deferred
+                    | AdmissionError::Overloaded(Overload::ClientBacklog)),
+                ) => return Err(error.into()),
                 Err(error) => error,
             };
             let hash = keccak256(transaction);
@@ -294,7 +316,11 @@ impl Chain {
         transaction: Bytes,
         deadline: Instant,
     ) -> Result<Acceptance> {
-        let mut result = handle.pool().submit_next_transaction(transaction.clone()).await;
+        let options =
+            SubmitOptions { client: Caller::get_current().client.id, refuses_gaps: true, allows_deferral: false };
+        let submit =
+            async || handle.pool().submit_for_client(std::slice::from_ref(&transaction), options).await.remove(0);
+        let mut result = submit().await;
         let mut known_nonce = None;
         // A lower nonce may have been waiting for admission all along. The repeated submission queues behind it.
         while let Err(AdmissionError::NonceGap { sender, expected, actual }) = result
@@ -302,9 +328,10 @@ impl Chain {
             && Instant::now() < deadline
         {
             known_nonce = Some(expected.max(self.wait_for_nonce(handle, sender, actual, deadline).await));
-            result = handle.pool().submit_next_transaction(transaction.clone()).await;
+            result = submit().await;
         }
-        let acceptance = self.review_results(handle, &[transaction], vec![result]).await.remove(0)?;
+        let acceptance =
+            self.review_results(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
             self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
         }

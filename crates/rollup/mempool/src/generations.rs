@@ -5,7 +5,7 @@ use std::hash::Hash;
 use alloy_primitives::map::HashMap;
 
 /// Holds at least the newest `length` records, and at most twice as many.
-pub(super) struct Generations<K, V> {
+pub(crate) struct Generations<K, V> {
     length: usize,
     newer: HashMap<K, V>,
     older: HashMap<K, V>,

@@ -1,0 +1,211 @@
+//! Keeps a saturated chain's CPU time for execution, by deciding from a transaction's hash that it is not checked now.
+//!
+//! Admission costs a quarter of a transaction's CPU time, and clients multiply an overload by their retries. So a client
+//! with a backlog of its own gets no admission. Its transactions are `deferred` unchecked if it allows that, and else
+//! refused. Other clients of the chain are admitted as usual. See `journal/decisions/overload-by-client.md`.
+
+mod deferred;
+mod lag;
+mod refill;
+#[cfg(test)]
+mod tests;
+mod unchecked;
+mod waste;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use interlane_primitives::{Bytes, ChainIndex, Hash};
+use interlane_runtime::Instant;
+use interlane_signatures::compute_keccak_hashes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+pub(crate) use self::deferred::DeferredMemory;
+use self::deferred::{DeferredQueues, Key, derive_key};
+use self::lag::LagController;
+pub(crate) use self::unchecked::UncheckedFields;
+use self::waste::WasteDebts;
+use crate::admission::AdmissionResult;
+use crate::generations::Generations;
+use crate::{AdmissionError, ChainLoad, ChainPool, ClientId, Overload, SubmitOptions};
+
+/// A client's transactions are deferred once its oldest request has waited this long for a signature check,
+const MAX_CHECK_WAIT_BEFORE_DEFERRAL: Duration = Duration::from_millis(100);
+/// or once its admitted and unsent ones take the chain this long.
+const MAX_UNSENT_DURATION: Duration = Duration::from_millis(200);
+/// A refusal opens nonce gaps, so it comes later, but well before a client's timeout.
+const MAX_CHECK_WAIT_BEFORE_REFUSAL: Duration = Duration::from_millis(500);
+/// A client with fewer waiting transactions is not the cause of their wait.
+const MIN_CHECK_BACKLOG: usize = 1_024;
+/// Of the transactions that would be refused, one in this many is still checked if it offers a higher fee.
+const PRIORITY_DIVISOR: usize = 16;
+/// The pool has a backlog once a transaction has waited this long for the send window.
+const MAX_SEND_WAIT: Duration = Duration::from_millis(200);
+/// The load is measured again for a request after this time.
+const LOAD_LIFETIME: Duration = Duration::from_millis(10);
+/// Fills a hash table of 2 MiB. A retry crosses its transaction's receipt by a second at most.
+const FINALIZED_GENERATION_LENGTH: usize = 7 << 14;
+
+struct UncheckedState {
+    deferred: DeferredQueues,
+    finalized: Generations<Key, ()>,
+}
+
+/// One chain's state of overload. None of its locks is held together with another one.
+pub(crate) struct OverloadControl {
+    lag: Mutex<LagController>,
+    waste: Mutex<WasteDebts>,
+    unchecked: Mutex<UncheckedState>,
+    deferral_started: Notify,
+}
+
+impl OverloadControl {
+    pub fn new(memory: Arc<DeferredMemory>) -> Self {
+        let (lag, waste, deferral_started) = Default::default();
+        let (deferred, finalized) = (DeferredQueues::new(memory), Generations::new(FINALIZED_GENERATION_LENGTH));
+        Self { lag, waste, unchecked: Mutex::new(UncheckedState { deferred, finalized }), deferral_started }
+    }
+
+    pub fn get_deferred_count(&self) -> usize {
+        self.unchecked.lock().deferred.get_transaction_count()
+    }
+
+    pub fn has_deferred(&self) -> bool {
+        self.unchecked.lock().deferred.get_client_count() > 0
+    }
+
+    pub fn record_waste(&self, client: ClientId, byte_count: isize, now: Instant) {
+        self.waste.lock().record_waste(client, byte_count, now);
+    }
+
+    pub fn apply_executed<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) {
+        let deferred = &mut self.unchecked.lock().deferred;
+        if deferred.get_client_count() > 0 {
+            hashes.for_each(|hash| deferred.remove_transaction(derive_key(hash)));
+        }
+    }
+
+    pub fn apply_finalized<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) {
+        let mut state = self.unchecked.lock();
+        for key in hashes.map(derive_key) {
+            state.finalized.insert_record(key, ());
+            state.deferred.remove_transaction(key);
+        }
+    }
+
+    pub fn clear_deferred(&self, memory: Arc<DeferredMemory>) {
+        // They are freed after the lock is released.
+        let _deferred = std::mem::replace(&mut self.unchecked.lock().deferred, DeferredQueues::new(memory));
+    }
+}
+
+/// What a chain can take now.
+#[derive(Clone, Copy)]
+struct Pressure {
+    work_per_second: f64,
+    is_saturated: bool,
+}
+
+impl Pressure {
+    fn convert_to_work(self, duration: Duration) -> u64 {
+        (self.work_per_second * duration.as_secs_f64()) as u64
+    }
+}
+
+impl ChainPool {
+    /// Returns the chain's load, with the capacity that its recent commitments support.
+    pub(crate) fn measure_load(&self, now: Instant) -> ChainLoad {
+        let load = self.source.measure_load(now);
+        let oldest_time = self.lock_pool().get_oldest_outgoing_time();
+        let has_backlog = oldest_time.is_some_and(|time| now > time + MAX_SEND_WAIT) || self.overload.has_deferred();
+        let mut lag = self.overload.lag.lock();
+        lag.record_load(load, has_backlog, self.context.get_block_time(), now);
+        ChainLoad { work_per_second: lag.get_capacity(), ..load }
+    }
+
+    fn get_pressure(&self, now: Instant) -> Pressure {
+        let observed_at = self.overload.lag.lock().get_observation_time();
+        if now >= observed_at + LOAD_LIFETIME || observed_at == Instant::default() {
+            self.measure_load(now);
+        }
+        let lag = self.overload.lag.lock();
+        Pressure { work_per_second: lag.get_capacity(), is_saturated: lag.is_saturated(now) }
+    }
+
+    /// Returns whether checking the client's transactions takes CPU time that the chain needs, to no effect.
+    fn is_wasteful(&self, client: ClientId, pressure: Pressure, now: Instant) -> bool {
+        pressure.is_saturated && self.overload.waste.lock().is_wasteful(client, now)
+    }
+
+    fn has_client_backlog(&self, SubmitOptions { client, allows_deferral, .. }: SubmitOptions, now: Instant) -> bool {
+        let pressure = self.get_pressure(now);
+        let max_wait = if allows_deferral { MAX_CHECK_WAIT_BEFORE_DEFERRAL } else { MAX_CHECK_WAIT_BEFORE_REFUSAL };
+        let (waiting_count, oldest_time) = self.admission.get_client_backlog(client);
+        if waiting_count >= MIN_CHECK_BACKLOG && oldest_time.is_some_and(|time| now > time + max_wait) {
+            return true;
+        }
+        if self.is_wasteful(client, pressure, now) {
+            return true;
+        }
+        if !allows_deferral {
+            return pressure.is_saturated && self.lock_pool().is_filled_by(client);
+        }
+        let has_queue = self.overload.unchecked.lock().deferred.has_queue(client);
+        has_queue
+            || !self.admission.has_capacity(client)
+            || self.lock_pool().get_client_gas(client) > pressure.convert_to_work(MAX_UNSENT_DURATION)
+    }
+
+    /// If the client has a backlog, returns the result of each of `transactions` that needs no check.
+    pub(crate) fn shed_transactions(
+        &self,
+        transactions: &[Bytes],
+        options: SubmitOptions,
+    ) -> Option<Vec<Option<AdmissionResult>>> {
+        let now = self.context.runtime.now();
+        if self.index == ChainIndex::LEDGER || !self.has_client_backlog(options, now) {
+            return None;
+        }
+        // An unready node refuses by itself, so that its clients move to another one.
+        self.source.get_admission_states().ok()?;
+        let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|raw| &raw[..])));
+        let base_fee = self.get_price().compute_base_fee();
+        let fields = Vec::from_iter(transactions.iter().map(|raw| UncheckedFields::parse(raw, base_fee)));
+        // A transaction is among the finalized ones before it leaves the pool, so the pool is read first.
+        let (mut results, lowest_fee) = {
+            let mut pool = self.lock_pool();
+            let results = hashes.iter().map(|hash| pool.acknowledge_transaction(hash).then_some(Ok(*hash)));
+            (Vec::from_iter(results), pool.get_lowest_fee())
+        };
+        let (mut priority_count, mut refused_nonces) = (transactions.len().div_ceil(PRIORITY_DIVISOR), Vec::new());
+        let mut state = self.overload.unchecked.lock();
+        let had_deferred = state.deferred.get_client_count() > 0;
+        for (index, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
+            let key = derive_key(&hashes[index]);
+            // Admission names the defect of malformed bytes, without a signature check.
+            let Some(UncheckedFields { nonce, priority_fee }) = fields[index] else { continue };
+            *result = if state.finalized.find_record(&key).is_some() {
+                Some(Ok(hashes[index]))
+            } else if options.allows_deferral
+                && state.deferred.push_transaction(options.client, key, &transactions[index], priority_fee, now)
+            {
+                Some(Err(AdmissionError::Deferred))
+            } else if priority_fee > lowest_fee && priority_count > 0 {
+                priority_count -= 1;
+                None
+            } else {
+                refused_nonces.push(nonce);
+                Some(Err(Overload::ClientBacklog.into()))
+            };
+        }
+        drop(state);
+        if options.allows_deferral && !had_deferred {
+            self.overload.deferral_started.notify_one();
+        }
+        if !refused_nonces.is_empty() {
+            self.lock_pool().record_unattributed_refusals(&refused_nonces, now);
+        }
+        Some(results)
+    }
+}
