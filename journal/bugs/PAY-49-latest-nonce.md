@@ -1,4 +1,4 @@
-# PAY-49: equal payments of cast vanished when finality took over a second (partly fixed)
+# PAY-49: equal payments of cast vanished when finality took over a second
 
 Found by a model tester of the clients, with the case `7-cast-equal-payments-vanish.mjs`. Five `cast send --async`, 1.5 s apart and to one node, all exited 0. With the sequencers paused one paid, and with
 base blocks of 1 s two did.
@@ -21,6 +21,12 @@ base blocks of 1 s two did.
 **Cost.** A client that reads the `latest` nonce both before its send and before a retry gets "repeated send" with the hash; these are the same requests as two payments. Each send looks up its nonce's record, and
 each of the 262,144 records has 80 bytes more.
 
-**What remains.** The records are in memory, so the first repeat after a restart gets the hash, as it does on another node (PAY-25). A model tester of this fix showed it with `1-cast-payment-vanishes-after-restart.mjs`.
-Counting every restored transaction as a first send after a `latest` read would refuse the retries that a restart causes; storing that fact with the transaction was not attempted.
-"An equal payment with the `latest` nonce is refused after a restart", in `rpc-restarts.test.ts`, is expected to fail.
+**After a restart.** The records were in memory, so the first repeat after a restart got the hash. A model tester of the first fix showed that.
+
+| Option | Verdict |
+|---|---|
+| Refuse all bytes that the node has acknowledged and not finalized | Not built. A retry would get an error, and an application that then signs again pays twice |
+| Count every restored transaction as a first send after a `latest` read | Not built. ethers polls the `latest` nonce while it waits, so its retries would be refused |
+| **Store that fact with the transaction** | Built, as a further kind of record in the transaction log. The rule is the same before and after a restart |
+
+"An equal payment with the `latest` nonce is refused after a restart, and a retry succeeds" in `rpc-restarts.test.ts` was the expected failure. Another node still gives the hash (PAY-25).

@@ -331,8 +331,7 @@ test("a wait for a confirmation by `newHeads` outlives a restart", { todo: "STUC
   }
 });
 
-// Expected to fail: PAY-49 in the README's known issues.
-test("an equal payment with the `latest` nonce is refused after a restart", { todo: "PAY-49" }, async (context) => {
+test("an equal payment with the `latest` nonce is refused after a restart, and a retry succeeds", async (context) => {
   const account = privateKeyToAccount(network.accounts[15].privateKey);
   const signWithLatestNonce = async () => {
     const nonce = Number(await call("eth_getTransactionCount", account.address, "latest"));
@@ -340,7 +339,10 @@ test("an equal payment with the `latest` nonce is refused after a restart", { to
   };
   context.after(() => signalRole("sequencer", "SIGCONT"));
   signalRole("sequencer", "SIGSTOP");
-  await call("eth_sendRawTransaction", await signWithLatestNonce());
+  const first = await signWithLatestNonce();
+  const hash = await call("eth_sendRawTransaction", first);
   await restartOperator();
+  assert.equal(await call("eth_sendRawTransaction", first), hash);
+  await sleep(1_100);
   await assertError(rpcUrls[0], -32003, /repeated send/, "eth_sendRawTransaction", await signWithLatestNonce());
 });

@@ -72,7 +72,7 @@ impl Node {
             waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
             config,
             searches: SearchCache::default(),
-            nonce_reads: NonceReads::default(),
+            nonce_reads: NonceReads::restore(transaction_log.take_finalized_reads()),
             transaction_log,
             filter_files,
             exit_lock: Arc::default(),

@@ -13,10 +13,10 @@ use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
 use interlane_runtime::{Directory, Runtime};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, oneshot};
 
-use self::store::{PoolState, Store, StoredTransaction};
+use self::store::{Key, PoolState, Store, StoredTransaction};
 use crate::chain::MAX_ENTRIES_PER_LOCK;
 use crate::pool::Pool;
 use crate::{ChainPool, DroppedTransaction, Mempool};
@@ -43,6 +43,7 @@ pub struct TransactionLog {
     /// The chains whose pool still lacks the transactions of the previous process.
     /// Each with whether requests wait for that, which they do until every transaction has been tried once.
     unrestored_chains: RwLock<BTreeMap<ChainId, bool>>,
+    finalized_reads: Mutex<Vec<(Key, Hash)>>,
 }
 
 impl TransactionLog {
@@ -52,7 +53,9 @@ impl TransactionLog {
         let mut chains = BTreeMap::<ChainId, Vec<_>>::new();
         store.iter_transactions().for_each(|stored| chains.entry(stored.chain).or_default().push(stored.clone()));
         let unrestored_chains = RwLock::new(chains.keys().map(|&chain| (chain, true)).collect());
-        let log = Arc::new(Self { runtime, mempool, writes, unrestored_chains });
+        let marked = store.iter_transactions().filter(|stored| stored.follows_finalized_read);
+        let finalized_reads = Mutex::new(marked.map(|stored| (stored.get_key(), stored.hash)).collect());
+        let log = Arc::new(Self { runtime, mempool, writes, unrestored_chains, finalized_reads });
         let started_at_ms = log.runtime.get_unix_time_ms();
         for (chain, transactions) in chains {
             log.runtime.spawn(log.clone().restore_chain(chain, transactions, started_at_ms));
@@ -61,15 +64,33 @@ impl TransactionLog {
         Ok(log)
     }
 
+    /// Returns, once, each transaction that the previous process stored with `follows_finalized_read`, after its chain,
+    /// sender and nonce.
+    pub fn take_finalized_reads(&self) -> Vec<(Key, Hash)> {
+        std::mem::take(&mut self.finalized_reads.lock())
+    }
+
     /// Waits until the pooled transactions among `hashes` are on this node's disk or ordered, and returns whether they are.
-    pub async fn store_transactions(&self, chain: &ChainPool, hashes: &[Hash]) -> bool {
+    ///
+    /// `follows_finalized_read` says that their nonces were read from finalized state before they were sent.
+    pub async fn store_transactions(&self, chain: &ChainPool, hashes: &[Hash], follows_finalized_read: bool) -> bool {
         let [admitted_at_ms, renewed_at_ms] = [self.runtime.get_unix_time_ms(); 2];
         let transactions = {
             let pool = chain.lock_pool();
             let find_transaction = |&hash| {
                 let (raw, chain) = (pool.get_transaction(&hash)?.raw.clone(), chain.id);
                 let DroppedTransaction { sender, nonce, first_block, .. } = pool.find_superseded(chain, &hash)?;
-                Some(StoredTransaction { chain, sender, nonce, hash, first_block, admitted_at_ms, renewed_at_ms, raw })
+                Some(StoredTransaction {
+                    chain,
+                    sender,
+                    nonce,
+                    hash,
+                    first_block,
+                    admitted_at_ms,
+                    renewed_at_ms,
+                    raw,
+                    follows_finalized_read,
+                })
             };
             Vec::from_iter(hashes.iter().filter_map(find_transaction))
         };

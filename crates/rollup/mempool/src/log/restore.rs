@@ -133,7 +133,17 @@ mod tests {
                 let (raw, [admitted_at_ms, renewed_at_ms]) =
                     (sign_transfer(&wallet, nonce), [runtime.get_unix_time_ms() - age_ms; 2]);
                 let (chain, sender, hash) = (CHAIN, wallet.address(), alloy_primitives::keccak256(&raw));
-                StoredTransaction { chain, sender, nonce, hash, first_block: 1, admitted_at_ms, renewed_at_ms, raw }
+                StoredTransaction {
+                    chain,
+                    sender,
+                    nonce,
+                    hash,
+                    first_block: 1,
+                    admitted_at_ms,
+                    renewed_at_ms,
+                    raw,
+                    follows_finalized_read: false,
+                }
             });
             Store::open(directory.clone()).unwrap().add_transactions(transactions.to_vec()).unwrap();
             *source.readiness.lock() = Err(NotReady::Starting);

@@ -20,7 +20,7 @@ const RENEWAL_INTERVAL_MS: u64 = 30_000;
 const MAX_WRITTEN_RECORDS: usize = 4_096;
 
 /// A chain, a sender and a nonce. A later transaction with the same key has replaced the earlier one.
-type Key = (ChainId, Address, u64);
+pub(super) type Key = (ChainId, Address, u64);
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(super) struct StoredTransaction {
@@ -35,10 +35,13 @@ pub(super) struct StoredTransaction {
     /// The Unix time of its last stored send, which limits its age.
     pub renewed_at_ms: u64,
     pub raw: Bytes,
+    /// Whether its nonce was read from finalized state before it was sent. The record's variant stores this.
+    #[borsh(skip)]
+    pub follows_finalized_read: bool,
 }
 
 impl StoredTransaction {
-    fn get_key(&self) -> Key {
+    pub fn get_key(&self) -> Key {
         (self.chain, self.sender, self.nonce)
     }
 }
@@ -47,6 +50,7 @@ impl StoredTransaction {
 enum Record {
     Admitted(StoredTransaction),
     Dropped(Key, Hash),
+    AdmittedAfterFinalizedRead(StoredTransaction),
 }
 
 /// What has become of a stored transaction.
@@ -80,6 +84,10 @@ impl Store {
             for (_, payload) in log.read_intact_records(segment)?.0 {
                 match codec::decode_versioned(VERSION, &payload) {
                     Ok(Record::Admitted(stored)) => drop(transactions.insert(stored.get_key(), (segment, stored))),
+                    Ok(Record::AdmittedAfterFinalizedRead(stored)) => {
+                        let stored = StoredTransaction { follows_finalized_read: true, ..stored };
+                        transactions.insert(stored.get_key(), (segment, stored));
+                    }
                     Ok(Record::Dropped(key, hash)) => {
                         if transactions.get(&key).is_some_and(|(_, stored)| stored.hash == hash) {
                             transactions.remove(&key);
@@ -102,7 +110,9 @@ impl Store {
         transactions.retain_mut(|new| {
             self.transactions.get(&new.get_key()).is_none_or(|(_, old)| {
                 new.admitted_at_ms = old.admitted_at_ms;
-                old.hash != new.hash || new.renewed_at_ms >= old.renewed_at_ms + RENEWAL_INTERVAL_MS
+                new.follows_finalized_read |= old.hash == new.hash && old.follows_finalized_read;
+                (old.hash, old.follows_finalized_read) != (new.hash, new.follows_finalized_read)
+                    || new.renewed_at_ms >= old.renewed_at_ms + RENEWAL_INTERVAL_MS
             })
         });
         self.write_transactions(&transactions)
@@ -117,7 +127,9 @@ impl Store {
                     new_hashes.insert(key, stored.hash).or(self.transactions.get(&key).map(|(_, old)| old.hash));
                 // With two records, damage to one does not bring back a replaced transaction.
                 records.extend(old_hash.filter(|&hash| hash != stored.hash).map(|hash| Record::Dropped(key, hash)));
-                records.push(Record::Admitted(stored.clone()));
+                let create_record =
+                    if stored.follows_finalized_read { Record::AdmittedAfterFinalizedRead } else { Record::Admitted };
+                records.push(create_record(stored.clone()));
             }
             let segment = self.write_records(records.into_iter())?;
             self.transactions.extend(chunk.iter().map(|stored| (stored.get_key(), (segment, stored.clone()))));
@@ -174,7 +186,17 @@ mod tests {
     fn create_transaction(nonce: u64, byte: u8, length: usize) -> StoredTransaction {
         let (chain, sender, hash, raw) =
             (ChainId(1), Address::ZERO, Hash::repeat_byte(byte), vec![byte; length].into());
-        StoredTransaction { chain, sender, nonce, hash, first_block: 1, admitted_at_ms: 0, renewed_at_ms: 0, raw }
+        StoredTransaction {
+            chain,
+            sender,
+            nonce,
+            hash,
+            first_block: 1,
+            admitted_at_ms: 0,
+            renewed_at_ms: 0,
+            raw,
+            follows_finalized_read: nonce == 2,
+        }
     }
 
     fn open_store(directory: &tempfile::TempDir) -> Store {

@@ -37,6 +37,23 @@ impl Default for NonceReads {
 }
 
 impl NonceReads {
+    /// Starts with the `sends` that followed a read from finalized state in the previous process.
+    pub fn restore(sends: Vec<(Key, Hash)>) -> Self {
+        let (reads, now) = (Self::default(), Instant::now());
+        for (key, hash) in sends {
+            let record =
+                Record { finalized_read_times: Some((now, now)), first_send: Some((hash, now)), ..Record::default() };
+            reads.0.lock().insert(key, record);
+        }
+        reads
+    }
+
+    /// Returns whether a send that arrived at `received_at` follows a read from finalized state.
+    pub fn has_finalized_read(&self, key: Key, received_at: Instant) -> bool {
+        let times = self.0.lock().peek(&key).and_then(|record| record.finalized_read_times);
+        times.is_some_and(|(first, last)| first <= received_at && received_at < last + READ_WINDOW)
+    }
+
     pub fn record_read(&self, key: Key, is_pending: bool) {
         let (mut records, now) = (self.0.lock(), Instant::now());
         let mut record = records.peek(&key).copied().unwrap_or_default();
@@ -84,13 +101,17 @@ mod tests {
             ("latest send latest replacement", false),
             ("pending send latest send", false),
             ("send latest send", false),
+            ("restore latest send", true),
+            ("restore send", false),
+            ("restore pending send", false),
         ] {
-            let (reads, key, mut actual) = (NonceReads::default(), (ChainId(1), Address::ZERO, 0), false);
+            let (mut reads, key, mut actual) = (NonceReads::default(), (ChainId(1), Address::ZERO, 0), false);
             for step in steps.split(' ') {
                 // Each step needs a time of its own.
                 std::thread::sleep(Duration::from_millis(1));
                 match step {
                     "latest" | "pending" => reads.record_read(key, step == "pending"),
+                    "restore" => reads = NonceReads::restore(vec![(key, Hash::repeat_byte(1))]),
                     _ => actual = reads.record_send(key, Hash::repeat_byte(u8::from(step == "send")), Instant::now()),
                 }
             }

@@ -172,7 +172,12 @@ impl Chain {
         let results = self.review_results(&handle, &transactions, results).await;
         // Also the ordered ones, because a reorg can drop their batch.
         let hashes = Vec::from_iter(results.iter().flatten().map(|acceptance| acceptance.hash));
-        let is_stored = self.node().transaction_log.store_transactions(handle.pool(), &hashes).await;
+        let single = hashes.first().filter(|_| hashes.len() == 1).and_then(|hash| handle.get_pool_transaction(hash));
+        let follows_finalized_read = single.is_some_and(|pooled| {
+            self.node().nonce_reads.has_finalized_read((self.id(), pooled.sender, pooled.nonce), caller.received_at)
+        });
+        let is_stored =
+            self.node().transaction_log.store_transactions(handle.pool(), &hashes, follows_finalized_read).await;
         if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
             self.wait_for_nonce_update(&handle, hash).await;
         }
