@@ -104,6 +104,12 @@ impl ChainPool {
         self.lock_pool().has_released()
     }
 
+    /// Returns whether the pool holds the transaction with `hash`, and not behind a nonce gap.
+    pub fn is_released(&self, hash: &Hash) -> bool {
+        let pool = self.lock_pool();
+        pool.get_transaction(hash).is_some_and(|pooled| pool.get_next_nonce(&pooled.sender) > Some(pooled.nonce))
+    }
+
     /// Returns a transaction that this node has admitted and whose nonce is not finalized.
     pub fn get_transaction(&self, hash: &Hash) -> Option<Arc<Transaction>> {
         self.lock_pool().get_transaction(hash).cloned()

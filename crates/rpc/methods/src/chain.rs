@@ -17,7 +17,7 @@ use tokio::sync::{OnceCell, Semaphore};
 use crate::Config;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
-use crate::eth::{Acknowledgements, BlockCache, FilterFiles, Filters, NonceReads, ReceiptLocation};
+use crate::eth::{Acknowledgements, BlockCache, FilterFiles, Filters, NonceReads, ReceiptLocation, SigningWindow};
 use crate::interlane::{MAX_FORWARDED_DELIVERY_BYTES, RemoteChannel};
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
@@ -156,6 +156,7 @@ struct ChainData {
     /// Transactions that wait, outside the pool, for their sender to reach their nonce.
     nonce_waiters: Waiters<(Address, u64), ()>,
     acknowledgements: Acknowledgements,
+    signing_window: SigningWindow,
     /// The newest block with receipts from before the node's start, if it may still lack confirmations.
     receipt_block_before_start: OnceCell<Option<u64>>,
 }
@@ -166,7 +167,8 @@ pub struct Chain(Arc<ChainData>);
 
 impl Chain {
     fn new(node: Arc<Node>, id: ChainId) -> Self {
-        let config = &node.config;
+        let (config, rollup) = (&node.config, node.rollup.clone());
+        let is_released = move |hash: &Hash| rollup.get_chain(id).is_some_and(|handle| handle.pool().is_released(hash));
         Self(Arc::new(ChainData {
             id,
             queued_queries: Quota::new(Resource::Queries, config.max_queued_queries as usize),
@@ -182,6 +184,7 @@ impl Chain {
             message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
             acknowledgements: Acknowledgements::default(),
+            signing_window: SigningWindow::new(node.rollup.genesis().parameters.finality_wait(), Box::new(is_released)),
             receipt_block_before_start: OnceCell::new(),
             node,
         }))
@@ -227,6 +230,10 @@ impl Chain {
         &self.0.acknowledgements
     }
 
+    pub fn signing_window(&self) -> &SigningWindow {
+        &self.0.signing_window
+    }
+
     pub fn receipt_block_before_start(&self) -> &OnceCell<Option<u64>> {
         &self.0.receipt_block_before_start
     }
@@ -260,6 +267,7 @@ impl Chain {
     /// Drops idle filters and old index entries, which can take milliseconds.
     pub fn remove_expired_entries(&self) {
         self.review_filters();
+        self.0.signing_window.remove_expired(Instant::now().into());
         let expired = self.0.indexes.recent.write().take_expired(Instant::now());
         drop(expired);
     }

@@ -65,12 +65,14 @@ impl Receipt {
 }
 
 impl Session<'_> {
-    /// Submits `payment`, and returns whether a node may have it. A retry only sends the bytes again.
+    /// Makes the calls that precede the signature of `payment`, and returns whether they have succeeded.
+    pub async fn prepare_payment(self, payment: &Payment) -> bool {
+        let result = self.prepare_transaction(payment).await;
+        result.inspect_err(|_| self.environment.count_event("wallet_preparations_failed")).is_ok()
+    }
+
+    /// Submits the prepared `payment`, and returns whether a node may have it.
     pub async fn send_payment(self, payment: &Payment) -> bool {
-        if self.origin.endpoint_offset == 0 && self.prepare_transaction(payment).await.is_err() {
-            self.environment.count_event("wallet_preparations_failed");
-            return false;
-        }
         let Payment { operation_index, ref transaction, .. } = *payment;
         self.send_request(Request::Operation { operation_index, transaction: transaction.clone() }).await
     }

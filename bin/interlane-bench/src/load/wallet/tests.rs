@@ -106,6 +106,7 @@ async fn a_wallet_makes_the_requests_of_viem() {
             has_gas_limit: name == "intendedRevert",
         };
         let pay = async |environment: &Environment| {
+            assert!(open_session(environment, wallet).prepare_payment(&payment).await);
             assert!(open_session(environment, wallet).send_payment(&payment).await);
             open_session(environment, wallet).follow_payment(&payment).await;
             let statuses = environment.take_report().responses.into_iter().map(|(_, response, _)| response.status);

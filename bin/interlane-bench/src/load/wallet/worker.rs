@@ -34,7 +34,11 @@ async fn serve_dispatcher(socket: UnixStream) -> Result<()> {
     let (reader, writer) = socket.into_split();
     let (mut commands, mut reports) = (Framed(BufReader::new(reader)), Framed(writer));
     let Ok(setup) = commands.receive_value::<Setup>().await else { return Ok(()) };
-    let worker = Rc::new(Worker { environment: Environment::new(&setup)?, followers: RefCell::default() });
+    let worker = Rc::new(Worker {
+        environment: Environment::new(&setup)?,
+        followers: RefCell::default(),
+        unsigned: RefCell::default(),
+    });
     // Without a free descriptor, commands wait here and not in tasks, which are far larger. The schedule bounds them.
     let (queue_sender, mut queue) = tokio::sync::mpsc::unbounded_channel();
     let receive_commands = async {
@@ -71,6 +75,8 @@ struct Worker {
     environment: Environment,
     /// By operation index: the task that waits for its outcome.
     followers: RefCell<HashMap<usize, AbortHandle>>,
+    /// By operation index: the payments that are not signed yet, each with whether it is being prepared.
+    unsigned: RefCell<HashMap<usize, bool>>,
 }
 
 impl Worker {
@@ -83,13 +89,37 @@ impl Worker {
             }
             Command::Pay(origin, payment) => {
                 spawn_local(async move {
-                    if worker.open_session(origin).send_payment(&payment).await {
+                    if worker.sign_payment(origin, &payment).await
+                        && worker.open_session(origin).send_payment(&payment).await
+                    {
                         worker.start_follower(origin, payment);
                     }
                 });
             }
             Command::Abandon(operation_index) => self.stop_follower(operation_index),
         }
+    }
+
+    /// Returns whether this attempt has signed bytes to send. A wallet that still waits for its nonce has none to retry.
+    async fn sign_payment(&self, origin: Origin, payment: &Payment) -> bool {
+        let index = payment.operation_index;
+        let is_preparing = self.unsigned.borrow().get(&index).copied();
+        match is_preparing {
+            Some(true) => {
+                self.environment.count_event("wallet_retries_before_signing");
+                return false;
+            }
+            None if origin.endpoint_offset > 0 => return true,
+            _ => self.unsigned.borrow_mut().insert(index, true),
+        };
+        let is_signed = self.open_session(origin).prepare_payment(payment).await;
+        let mut unsigned = self.unsigned.borrow_mut();
+        if is_signed {
+            unsigned.remove(&index);
+        } else {
+            unsigned.insert(index, false);
+        }
+        is_signed
     }
 
     /// An earlier attempt may be waiting for a hung endpoint, so the new one takes its place.

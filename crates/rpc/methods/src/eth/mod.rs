@@ -15,6 +15,7 @@ mod logs;
 mod nonce_reads;
 mod receipts;
 mod sending;
+mod signing_window;
 mod states;
 mod streams;
 
@@ -44,6 +45,7 @@ use self::format::{
 use self::logs::{LogCursor, LogPage};
 pub(crate) use self::nonce_reads::NonceReads;
 pub(crate) use self::receipts::ReceiptLocation;
+pub(crate) use self::signing_window::SigningWindow;
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
@@ -194,6 +196,7 @@ impl EthApiServer for Chain {
     async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
         let nonce = match block {
             Some(block) if block.is_pending() => {
+                self.wait_for_signing_window().await;
                 self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
             }
             _ => self.read_state_at(block, move |state| state.get_account(address).nonce).await?,

@@ -34,6 +34,7 @@ pub struct ReceiptLocation {
 impl Chain {
     /// Wakes the calls that wait for a receipt of the finalized `block`.
     pub fn wake_receipt_waiters(&self, block: &Arc<ChainBlock>) {
+        self.signing_window().apply_finalized(block.receipts.iter().map(|receipt| &receipt.hash), Instant::now());
         for position in iter_receipt_positions(block) {
             let hash = block.receipts[position.index].hash;
             self.receipt_waiters().wake(hash, || ReceiptLocation { block: block.clone(), position });

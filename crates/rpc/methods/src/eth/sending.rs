@@ -166,6 +166,9 @@ impl Chain {
             Err(error) => return vec![Err(error); transactions.len()],
         };
         let mut results = handle.pool().submit_for_client(&transactions, options).await;
+        if let [Ok(hash)] = results[..] {
+            self.signing_window().record_send(hash, Instant::now());
+        }
         if waits_for_ordering {
             handle.pool().wait_for_execution(&mut results).await;
         }
@@ -338,6 +341,7 @@ impl Chain {
         let acceptance =
             self.review_results(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
+            self.signing_window().record_send(acceptance.hash, Instant::now());
             self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
         }
         Ok(acceptance)
