@@ -117,12 +117,12 @@ impl<'a> AnswerBudget<'a> {
         self.finish_text(text)
     }
 
-    pub fn finish_batch(self, responses: Vec<(&str, MethodResponse)>) -> Answer {
+    pub fn finish_batch(self, responses: Vec<(&str, &MethodResponse)>) -> Answer {
         let length: usize = responses.iter().map(|(id, response)| id.len() + response.as_ref().len()).sum();
         let mut text = String::with_capacity(length + 1);
         for (id, response) in responses {
             text.push(if text.is_empty() { '[' } else { ',' });
-            write_response(&mut text, id, &response);
+            write_response(&mut text, id, response);
         }
         text.push(']');
         self.finish_text(text)

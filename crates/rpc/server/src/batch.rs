@@ -3,6 +3,7 @@
 //! Running the entries one after another would recover one sender at a time, and switch threads twice for each status
 //! query, which costs more than the query.
 
+use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
@@ -11,7 +12,7 @@ use futures::future::{join, join_all};
 use interlane_primitives::Hash;
 use interlane_rpc_methods::budget::Decision;
 use interlane_rpc_methods::caller::Caller;
-use interlane_rpc_methods::error::Result;
+use interlane_rpc_methods::error::{Result, RpcError};
 use interlane_rpc_methods::view::View;
 use jsonrpsee::core::server::{MethodResponse, ResponsePayload};
 use jsonrpsee::types::Id;
@@ -28,8 +29,8 @@ const MAX_GROUP_BYTES: usize = 1 << 20;
 /// So does one that has run this long. Each query for an old hash can decode a block.
 const MAX_GROUP_DURATION: Duration = Duration::from_millis(100);
 
-/// A response, after the index of its request in the batch.
-type IndexedResponse = (usize, MethodResponse);
+/// A response, after the index of its request in the batch. Equal errors of transactions share one.
+type IndexedResponse = (usize, Arc<MethodResponse>);
 
 /// A call of one of the methods that clients poll.
 #[derive(Clone, Copy)]
@@ -92,7 +93,7 @@ impl Session {
         let (mut responses, mut transactions, mut calls) = (Vec::with_capacity(ids.len()), Vec::new(), Vec::new());
         for (index, request) in requests.into_iter().enumerate() {
             match request {
-                Request::Invalid { error, .. } => responses.push((index, create_error_response(error))),
+                Request::Invalid { error, .. } => responses.push((index, create_error_response(error).into())),
                 Request::Call(call) => match call.parse_parameter::<Bytes>(SEND_METHOD) {
                     Some(transaction) => transactions.push((index, transaction)),
                     None => calls.push((index, call)),
@@ -108,12 +109,12 @@ impl Session {
             calls.into_iter().partition(|(_, call)| call.method == SYNC_SEND_METHOD);
         let budget_reference = &budget;
         let receipts = join_all(sync_sends.iter().map(|(index, call)| async move {
-            (*index, self.answer_call(call, self.check_rate(call), budget_reference).await)
+            (*index, self.answer_call(call, self.check_rate(call), budget_reference).await.into())
         }));
         let (receipts, answers) = join(receipts, self.answer_queries(queries, &budget)).await;
         responses.extend(receipts.into_iter().chain(answers));
         responses.sort_by_key(|(index, _)| *index);
-        budget.finish_batch(responses.into_iter().map(|(index, response)| (ids[index], response)).collect())
+        budget.finish_batch(responses.iter().map(|(index, response)| (ids[*index], &**response)).collect())
     }
 
     async fn submit_transactions(&self, transactions: Vec<(usize, Bytes)>) -> Vec<IndexedResponse> {
@@ -127,7 +128,13 @@ impl Session {
         let mut codes = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.0.code())));
         codes.sort_unstable();
         codes.chunk_by(PartialEq::eq).for_each(|codes| record_errors(Some(codes[0]), codes.len()));
-        indexes.into_iter().zip(results.into_iter().map(create_response)).collect()
+        let mut last_error: Option<(RpcError, Arc<MethodResponse>)> = None;
+        let share_response = |result: Result<Hash>| {
+            let Err(error) = result else { return create_response(result).into() };
+            last_error.take_if(|(known, _)| known.0 != error.0);
+            last_error.get_or_insert_with(|| (error.clone(), create_error_response(error).into())).1.clone()
+        };
+        indexes.into_iter().zip(results.into_iter().map(share_response)).collect()
     }
 
     async fn answer_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &AnswerBudget<'_>) -> Vec<IndexedResponse> {
@@ -158,7 +165,7 @@ impl Session {
                 responses.push(self.answer_call(&query.call, query.decision, budget).await);
             }
         }
-        queries.iter().map(|query| query.index).zip(responses).collect()
+        queries.iter().map(|query| query.index).zip(responses.into_iter().map(Arc::new)).collect()
     }
 
     /// Returns the responses to at least the first of `queries`.

@@ -12,7 +12,7 @@ const UNCOUNTED_BYTES: usize = 1024;
 
 /// Refuses the unparsed `parameters` of a call if they are too large. `is_retained` says whether they outlive the call.
 pub(crate) fn check_parameters(parameters: &str, is_retained: bool) -> Result<()> {
-    let count_values = || parameters.bytes().filter(|byte| b"[{,".contains(byte)).count();
+    let count_values = || memchr::memchr3_iter(b'[', b'{', b',', parameters.as_bytes()).count();
     let message = if is_retained && parameters.len() > MAX_RETAINED_BYTES {
         format!("the parameters have {} bytes, maximum {MAX_RETAINED_BYTES}", parameters.len())
     } else if parameters.len() > MAX_VALUE_COUNT && count_values() > MAX_VALUE_COUNT {

@@ -24,6 +24,7 @@ use crate::{ChainPool, DroppedTransaction, Mempool};
 /// Further calls rely on the ordering of their transactions.
 const MAX_QUEUED_WRITES: usize = 65_536;
 const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
+const CLEANUP_STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// After a write has taken this long, the transactions' ordering is accepted in its place.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
 /// The wait for ordering after a failed write.
@@ -127,9 +128,7 @@ impl TransactionLog {
                     write.reply.send(()).ok();
                 }
                 if is_cleanup_due {
-                    let mut states = log.list_pool_states(&store).into_iter();
-                    result =
-                        result.and(store.remove_obsolete(|_| states.next().expect("each transaction has a state")));
+                    result = result.and(store.remove_obsolete(|step| log.list_pool_states(step)));
                 }
                 if let Err(error) = result {
                     tracing::warn!(%error, "cannot write the transaction log");
@@ -138,14 +137,14 @@ impl TransactionLog {
             };
             store = self.runtime.run_blocking(write_all).await;
             if is_cleanup_due {
-                next_cleanup = self.runtime.now() + CLEANUP_INTERVAL;
+                let interval = if store.is_cleaning_up() { CLEANUP_STEP_INTERVAL } else { CLEANUP_INTERVAL };
+                next_cleanup = self.runtime.now() + interval;
             }
         }
     }
 
-    /// Returns the state of each transaction of `store`, in order.
-    fn list_pool_states(&self, store: &Store) -> Vec<PoolState> {
-        let (transactions, mut states) = (Vec::from_iter(store.iter_transactions()), Vec::new());
+    fn list_pool_states(&self, transactions: &[&StoredTransaction]) -> Vec<PoolState> {
+        let mut states = Vec::with_capacity(transactions.len());
         let chains = transactions.chunk_by(|first, second| first.chain == second.chain);
         for chunk in chains.flat_map(|transactions| transactions.chunks(MAX_ENTRIES_PER_LOCK)) {
             let is_restoring = self.unrestored_chains.read().contains_key(&chunk[0].chain);

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::ops::Bound;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Address, Bytes, ChainId, Hash, codec};
@@ -17,6 +18,8 @@ const MAX_OBSOLETE_BYTES: u64 = 4 * SEGMENT_SIZE_BYTES as u64;
 const RECORD_OVERHEAD_BYTES: u64 = 128;
 /// A repeat renews the time of a record that is this old.
 const RENEWAL_INTERVAL_MS: u64 = 30_000;
+/// One step of a cleanup reads this many transactions, because writes wait for it.
+const CLEANUP_STEP_LENGTH: usize = 32_768;
 const MAX_WRITTEN_RECORDS: usize = 4_096;
 
 /// A chain, a sender and a nonce. A later transaction with the same key has replaced the earlier one.
@@ -67,6 +70,8 @@ pub(super) struct Store {
     log: SegmentLog,
     /// The last synced record, if the manifest lacks it.
     unrecorded_location: Option<RecordLocation>,
+    /// The first key of the next step, while a cleanup is unfinished.
+    cleanup_cursor: Option<Key>,
     /// Each with the segment of its newest record.
     transactions: BTreeMap<Key, (u32, StoredTransaction)>,
 }
@@ -97,7 +102,7 @@ impl Store {
                 }
             }
         }
-        Ok(Self { directory, log, unrecorded_location: None, transactions })
+        Ok(Self { directory, log, unrecorded_location: None, cleanup_cursor: None, transactions })
     }
 
     /// Returns the transactions by chain, sender and nonce.
@@ -146,18 +151,36 @@ impl Store {
         Ok(locations[0].segment)
     }
 
-    /// Forgets the transactions that have left their pool, and deletes the segments that only those need.
-    /// `get_state` is called in the order of [`Self::iter_transactions`].
-    pub fn remove_obsolete(&mut self, mut get_state: impl FnMut(&StoredTransaction) -> PoolState) -> io::Result<()> {
-        let mut dropped = Vec::new();
-        self.transactions.retain(|&key, (_, stored)| {
-            let state = get_state(stored);
-            dropped.extend((state == PoolState::Dropped).then_some((key, stored.hash)));
-            state != PoolState::Finalized
-        });
+    /// Returns whether [`Self::remove_obsolete`] has further steps.
+    pub fn is_cleaning_up(&self) -> bool {
+        self.cleanup_cursor.is_some()
+    }
+
+    /// Takes one step of forgetting the transactions that have left their pool. The last step deletes the segments that
+    /// only those need. `list_states` returns the state of each transaction that it is given.
+    pub fn remove_obsolete(
+        &mut self,
+        list_states: impl FnOnce(&[&StoredTransaction]) -> Vec<PoolState>,
+    ) -> io::Result<()> {
+        let start = self.cleanup_cursor.map_or(Bound::Unbounded, Bound::Included);
+        let mut remaining = self.transactions.range((start, Bound::Unbounded)).map(|(_, (_, stored))| stored);
+        let step = Vec::from_iter(remaining.by_ref().take(CLEANUP_STEP_LENGTH));
+        self.cleanup_cursor = remaining.next().map(StoredTransaction::get_key);
+        let (mut finalized, mut dropped) = (Vec::new(), Vec::new());
+        for (stored, state) in step.iter().zip(list_states(&step)) {
+            match state {
+                PoolState::Pooled => {}
+                PoolState::Finalized => finalized.push(stored.get_key()),
+                PoolState::Dropped => dropped.push((stored.get_key(), stored.hash)),
+            }
+        }
+        finalized.iter().for_each(|key| drop(self.transactions.remove(key)));
         if !dropped.is_empty() {
             self.write_records(dropped.iter().map(|&(key, hash)| Record::Dropped(key, hash)))?;
             dropped.iter().for_each(|(key, _)| drop(self.transactions.remove(key)));
+        }
+        if self.is_cleaning_up() {
+            return Ok(());
         }
         if let Some(location) = self.unrecorded_location.take() {
             self.directory.write_manifest(MANIFEST_NAME, &location)?;
@@ -203,6 +226,10 @@ mod tests {
         Store::open(Directory::open(directory.path()).unwrap()).unwrap()
     }
 
+    fn remove_obsolete(store: &mut Store, get_state: impl Fn(&StoredTransaction) -> PoolState) {
+        store.remove_obsolete(|step| step.iter().copied().map(&get_state).collect()).unwrap();
+    }
+
     /// Stores a send of nonce 0 at `time_ms`, and returns what a restart finds.
     fn store_send(directory: &tempfile::TempDir, byte: u8, time_ms: u64) -> StoredTransaction {
         let transaction =
@@ -217,8 +244,20 @@ mod tests {
         let transactions = [(0, 1), (0, 2), (1, 3), (2, 4)].map(|(nonce, byte)| create_transaction(nonce, byte, 100));
         let mut store = open_store(&directory);
         store.add_transactions(transactions.to_vec()).unwrap();
-        store.remove_obsolete(|stored| if stored.nonce == 1 { PoolState::Dropped } else { PoolState::Pooled }).unwrap();
+        remove_obsolete(&mut store, |stored| if stored.nonce == 1 { PoolState::Dropped } else { PoolState::Pooled });
         assert!(open_store(&directory).iter_transactions().eq([&transactions[1], &transactions[3]]));
+    }
+
+    #[test]
+    fn a_cleanup_in_steps_reaches_every_transaction_once() {
+        let (directory, count) = (tempfile::tempdir().unwrap(), 2 * CLEANUP_STEP_LENGTH as u64 + 2);
+        let mut store = open_store(&directory);
+        store.add_transactions((0..count).map(|nonce| create_transaction(nonce, 1, 1)).collect()).unwrap();
+        for expected in [true, true, false] {
+            remove_obsolete(&mut store, |stored| [PoolState::Pooled, PoolState::Dropped][stored.nonce as usize % 2]);
+            assert_eq!(store.is_cleaning_up(), expected);
+        }
+        assert!(open_store(&directory).iter_transactions().map(|stored| stored.nonce).eq((0..count).step_by(2)));
     }
 
     #[test]
@@ -245,9 +284,10 @@ mod tests {
         store.add_transactions(vec![waiting.clone()]).unwrap();
         for nonce in 1..=12 {
             store.add_transactions(vec![create_transaction(nonce, 2, SEGMENT_SIZE_BYTES as usize)]).unwrap();
-            store
-                .remove_obsolete(|stored| if stored.nonce == 0 { PoolState::Pooled } else { PoolState::Finalized })
-                .unwrap();
+            remove_obsolete(
+                &mut store,
+                |stored| if stored.nonce == 0 { PoolState::Pooled } else { PoolState::Finalized },
+            );
             assert!(store.log.list_segments().len() <= 5);
         }
         assert_eq!(open_store(&directory).iter_transactions().next(), Some(&waiting));
@@ -259,7 +299,7 @@ mod tests {
         let transactions = [(0, 1), (0, 2), (1, 3)].map(|(nonce, byte)| create_transaction(nonce, byte, 100));
         let mut store = open_store(&directory);
         store.add_transactions(transactions.to_vec()).unwrap();
-        store.remove_obsolete(|_| PoolState::Pooled).unwrap();
+        remove_obsolete(&mut store, |_| PoolState::Pooled);
         let name = &store.directory.list_files().unwrap()[0];
         let contents = store.directory.read_file(name).unwrap().unwrap();
         let offset = contents.windows(100).position(|bytes| bytes == transactions[1].raw).unwrap();

@@ -47,7 +47,7 @@ enum SendMethod {
 #[derive(Clone, Copy)]
 struct Acceptance {
     hash: Hash,
-    /// Absent for a pooled one, unless it was found in a block.
+    /// Absent until it has been found in the pool or in a block.
     sender_and_nonce: Option<(Address, u64)>,
 }
 
@@ -172,13 +172,16 @@ impl Chain {
         if waits_for_ordering {
             handle.pool().wait_for_execution(&mut results).await;
         }
-        let results = self.review_results(&handle, &transactions, results).await;
+        let mut results = self.review_results(&handle, &transactions, results).await;
         // Also the ordered ones, because a reorg can drop their batch.
         let hashes = Vec::from_iter(results.iter().flatten().map(|acceptance| acceptance.hash));
-        let single = hashes.first().filter(|_| hashes.len() == 1).and_then(|hash| handle.get_pool_transaction(hash));
-        let follows_finalized_read = single.is_some_and(|pooled| {
-            self.node().nonce_reads.has_finalized_read((self.id(), pooled.sender, pooled.nonce), caller.received_at)
-        });
+        let pooled = handle.pool().list_transactions(&hashes);
+        for (acceptance, pooled) in results.iter_mut().flatten().zip(&pooled) {
+            let sender_and_nonce = pooled.as_ref().map(|pooled| (pooled.sender, pooled.nonce));
+            acceptance.sender_and_nonce = acceptance.sender_and_nonce.or(sender_and_nonce);
+        }
+        let follows_finalized_read = matches!(&pooled[..], [Some(pooled)]
+            if self.node().nonce_reads.has_finalized_read((self.id(), pooled.sender, pooled.nonce), caller.received_at));
         let is_stored =
             self.node().transaction_log.store_transactions(handle.pool(), &hashes, follows_finalized_read).await;
         if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
