@@ -106,7 +106,9 @@ impl SigningWindow {
     pub fn apply_finalized<'a>(&self, hashes: impl Iterator<Item = &'a Hash>, now: Instant) {
         let state = &mut *self.state.lock();
         if !state.sent.is_empty() {
-            hashes.for_each(|hash| drop(state.sent.remove(hash)));
+            for hash in hashes {
+                state.sent.remove(hash);
+            }
         }
         self.release_wallets(state, now);
     }
