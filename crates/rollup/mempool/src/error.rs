@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use interlane_execution::TransactionError;
-use interlane_primitives::{Address, Amount, ChainId};
+use interlane_primitives::{Address, Amount, ChainId, Hash};
 use interlane_wire::Refusal;
 
 /// Why a node does not answer for a chain. Ask another node, or retry later.
@@ -87,6 +87,9 @@ pub enum AdmissionError {
     /// Not a refusal: the transaction waits in memory for its check, and may execute.
     #[error("queued unchecked")]
     Deferred,
+    /// Like [`Self::Deferred`], for a call that queued nothing itself.
+    #[error("is queued unchecked by an earlier call")]
+    AlreadyDeferred(Hash),
     /// The transaction is invalid in every state.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
@@ -123,6 +126,7 @@ impl AdmissionError {
                 | Self::Overloaded(_)
                 | Self::Interrupted
                 | Self::Deferred
+                | Self::AlreadyDeferred(_)
                 | Self::Frozen(_)
                 | Self::NonceUsedSpeculatively(_)
                 | Self::NonceInUse { .. }

@@ -11,6 +11,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use interlane_execution::ChainState;
 use interlane_network::NetworkError;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_primitives::{ChainId, ChainIndex, NodeId};
@@ -316,7 +317,7 @@ impl Route {
         metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
         if let Some(state) = chain.source.get_tip_state() {
             let senders = chain.lock_pool().list_unexecuted_senders();
-            let accounts = state.get_accounts(senders.iter().copied());
+            let accounts = chain.context.runtime.block_in_place(|| state.get_accounts(senders.iter().copied()));
             chain.update_pool(|pool| pool.resubmit_all(senders.into_iter().zip(accounts), now));
         }
     }
@@ -330,8 +331,8 @@ fn fire_timers(chain: &ChainPool, now: Instant) -> bool {
     if timers.is_empty() {
         return false;
     }
-    let [accounts, finalized_accounts] =
-        [state, finalized].map(|state| state.get_accounts(timers.iter().map(|timer| timer.sender)));
+    let read_accounts = |state: ChainState| state.get_accounts(timers.iter().map(|timer| timer.sender));
+    let [accounts, finalized_accounts] = chain.context.runtime.block_in_place(|| [state, finalized].map(read_accounts));
     let price = chain.get_price();
     let frozen_chains = chain.context.source.get_registry().rules.freezes.iter().map(|freeze| freeze.chain).collect();
     let sender_count = chain.update_pool(|pool| {

@@ -90,13 +90,17 @@ impl ChainPool {
         transactions: &[Bytes],
         options: SubmitOptions,
     ) -> Vec<AdmissionResult> {
+        let admit_transactions = async |transactions: Vec<Bytes>| {
+            let mut results = self.admit_transactions(transactions.clone(), options).await;
+            self.overload.review_refusals(&transactions, &mut results);
+            results
+        };
         let Some(known_results) = self.shed_transactions(transactions, options) else {
-            return self.admit_transactions(transactions.to_vec(), options).await;
+            return admit_transactions(transactions.to_vec()).await;
         };
         record_refusals(known_results.iter().flatten());
         let remainder = transactions.iter().zip(&known_results).filter(|(_, result)| result.is_none());
-        let mut results =
-            self.admit_transactions(remainder.map(|(raw, _)| raw.clone()).collect(), options).await.into_iter();
+        let mut results = admit_transactions(remainder.map(|(raw, _)| raw.clone()).collect()).await.into_iter();
         known_results.into_iter().filter_map(|result| result.or_else(|| results.next())).collect()
     }
 

@@ -190,6 +190,10 @@ impl DeferredQueues {
         self.queues.len()
     }
 
+    pub fn contains_transaction(&mut self, key: Key) -> bool {
+        self.keys.as_mut().is_some_and(|keys| keys.select_shard(key).contains(&key))
+    }
+
     pub fn has_queue(&self, client: ClientId) -> bool {
         self.queues.contains_key(&client)
     }
@@ -242,7 +246,7 @@ impl DeferredQueues {
         max_count: usize,
         takeover_timeout: Duration,
         now: Instant,
-    ) -> Vec<Bytes> {
+    ) -> Vec<(Key, Bytes)> {
         let Some((queue, keys)) = self.queues.get_mut(&client).zip(self.keys.as_mut()) else { return Vec::new() };
         queue.remove_obsolete(keys, MAX_SKIPPED_ENTRIES, now);
         let (count, mut transactions) =
@@ -254,7 +258,7 @@ impl DeferredQueues {
             let is_by_fee = count - transactions.len() <= count / PRIORITY_DIVISOR;
             let highest_class = queue.classes.keys().next_back().copied().filter(|_| is_by_fee);
             let (key, raw) = queue.pop_entry(highest_class.unwrap_or(oldest_class));
-            transactions.extend(keys.select_shard(key).remove(&key).then_some(raw));
+            transactions.extend(keys.select_shard(key).remove(&key).then_some((key, raw)));
         }
         // Executed entries that this node has merely reached do not show that another one serves the oldest.
         while !transactions.is_empty()

@@ -15,6 +15,7 @@ mod waste;
 use std::sync::Arc;
 use std::time::Duration;
 
+use alloy_primitives::keccak256;
 use interlane_primitives::{Bytes, ChainIndex, Hash};
 use interlane_runtime::Instant;
 use interlane_signatures::compute_keccak_hashes;
@@ -44,12 +45,20 @@ const PRIORITY_DIVISOR: usize = 16;
 const MAX_SEND_WAIT: Duration = Duration::from_millis(200);
 /// The load is measured again for a request after this time.
 const LOAD_LIFETIME: Duration = Duration::from_millis(10);
-/// Fills a hash table of 2 MiB. A retry crosses its transaction's receipt by a second at most.
-const FINALIZED_GENERATION_LENGTH: usize = 7 << 14;
+/// Fills a hash table of 4 MiB. A retry crosses its transaction's receipt by a second at most.
+const RECENT_GENERATION_LENGTH: usize = 7 << 14;
+
+/// How far a transaction has come that may be in neither the queues nor the pool.
+#[derive(Clone, Copy)]
+enum Stage {
+    /// It has left its queue, or a revocable block has executed it. Only admission knows its result.
+    Unfinalized,
+    Finalized,
+}
 
 struct UncheckedState {
     deferred: DeferredQueues,
-    finalized: Generations<Key, ()>,
+    recent: Generations<Key, Stage>,
 }
 
 /// One chain's state of overload. None of its locks is held together with another one.
@@ -63,8 +72,8 @@ pub(crate) struct OverloadControl {
 impl OverloadControl {
     pub fn new(memory: Arc<DeferredMemory>) -> Self {
         let (lag, waste, deferral_started) = Default::default();
-        let (deferred, finalized) = (DeferredQueues::new(memory), Generations::new(FINALIZED_GENERATION_LENGTH));
-        Self { lag, waste, unchecked: Mutex::new(UncheckedState { deferred, finalized }), deferral_started }
+        let (deferred, recent) = (DeferredQueues::new(memory), Generations::new(RECENT_GENERATION_LENGTH));
+        Self { lag, waste, unchecked: Mutex::new(UncheckedState { deferred, recent }), deferral_started }
     }
 
     pub fn get_deferred_count(&self) -> usize {
@@ -80,17 +89,32 @@ impl OverloadControl {
     }
 
     pub fn apply_executed<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) {
-        let deferred = &mut self.unchecked.lock().deferred;
-        if deferred.get_client_count() > 0 {
-            hashes.for_each(|hash| deferred.remove_transaction(derive_key(hash)));
-        }
+        self.record_stage(hashes, Stage::Unfinalized);
     }
 
     pub fn apply_finalized<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) {
+        self.record_stage(hashes, Stage::Finalized);
+    }
+
+    fn record_stage<'a>(&self, hashes: impl Iterator<Item = &'a Hash>, stage: Stage) {
         let mut state = self.unchecked.lock();
         for key in hashes.map(derive_key) {
-            state.finalized.insert_record(key, ());
+            state.recent.insert_record(key, stage);
             state.deferred.remove_transaction(key);
+        }
+    }
+
+    /// Replaces each refusal for overload of a transaction that an earlier call has queued, and that may so execute.
+    pub fn review_refusals(&self, transactions: &[Bytes], results: &mut [AdmissionResult]) {
+        let is_refusal = |result: &AdmissionResult| matches!(result, Err(AdmissionError::Overloaded(_)));
+        if !results.iter().any(is_refusal) || !self.has_deferred() {
+            return;
+        }
+        for (raw, result) in transactions.iter().zip(results).filter(|(_, result)| is_refusal(result)) {
+            let hash = keccak256(raw);
+            if self.unchecked.lock().deferred.contains_transaction(derive_key(&hash)) {
+                *result = Err(AdmissionError::AlreadyDeferred(hash));
+            }
         }
     }
 
@@ -164,7 +188,9 @@ impl ChainPool {
         options: SubmitOptions,
     ) -> Option<Vec<Option<AdmissionResult>>> {
         let now = self.context.runtime.now();
-        if self.index == ChainIndex::LEDGER || !self.has_client_backlog(options, now) {
+        // A wallet's request costs more than its check, and only that check recognizes an old transaction.
+        let is_from_wallet = transactions.len() == 1 && !options.allows_deferral;
+        if is_from_wallet || self.index == ChainIndex::LEDGER || !self.has_client_backlog(options, now) {
             return None;
         }
         // An unready node refuses by itself, so that its clients move to another one.
@@ -172,7 +198,7 @@ impl ChainPool {
         let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|raw| &raw[..])));
         let base_fee = self.get_price().compute_base_fee();
         let fields = Vec::from_iter(transactions.iter().map(|raw| UncheckedFields::parse(raw, base_fee)));
-        // A transaction is among the finalized ones before it leaves the pool, so the pool is read first.
+        // A transaction is among the recent ones before it leaves the pool, so the pool is read first.
         let (mut results, lowest_fee) = {
             let mut pool = self.lock_pool();
             let results = hashes.iter().map(|hash| pool.acknowledge_transaction(hash).then_some(Ok(*hash)));
@@ -185,12 +211,14 @@ impl ChainPool {
             let key = derive_key(&hashes[index]);
             // Admission names the defect of malformed bytes, without a signature check.
             let Some(UncheckedFields { nonce, priority_fee }) = fields[index] else { continue };
-            *result = if state.finalized.find_record(&key).is_some() {
-                Some(Ok(hashes[index]))
+            *result = if let Some(stage) = state.recent.find_record(&key) {
+                matches!(stage, Stage::Finalized).then_some(Ok(hashes[index]))
             } else if options.allows_deferral
                 && state.deferred.push_transaction(options.client, key, &transactions[index], priority_fee, now)
             {
                 Some(Err(AdmissionError::Deferred))
+            } else if state.deferred.contains_transaction(key) {
+                Some(Err(AdmissionError::AlreadyDeferred(hashes[index])))
             } else if priority_fee > lowest_fee && priority_count > 0 {
                 priority_count -= 1;
                 None

@@ -12,6 +12,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_primitives::Bytes;
 
+use super::Stage;
 use crate::admission::MAX_JOB_SIZE;
 use crate::{ChainPool, ClientId, SubmitOptions};
 
@@ -60,10 +61,11 @@ impl ChainPool {
                 && self.admission.has_capacity(*client)
                 && !self.is_wasteful(*client, pressure, now);
             let max_count = if is_needed { MIN_REFILL_COUNT.max(MAX_JOB_SIZE / client_count) } else { 0 };
-            let transactions =
-                self.overload.unchecked.lock().deferred.take_transactions(*client, max_count, takeover_timeout, now);
-            if !transactions.is_empty() {
-                return Some(transactions);
+            let mut state = self.overload.unchecked.lock();
+            let entries = state.deferred.take_transactions(*client, max_count, takeover_timeout, now);
+            if !entries.is_empty() {
+                entries.iter().for_each(|&(key, _)| state.recent.insert_record(key, Stage::Unfinalized));
+                return Some(entries.into_iter().map(|(_, raw)| raw).collect());
             }
         }
         None

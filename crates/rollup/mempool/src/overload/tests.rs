@@ -42,6 +42,17 @@ impl TestNode {
         assert!(results.iter().all(Result::is_ok));
     }
 
+    /// Admits gapped transactions of wallet 0, and then saturates the chain. Returns the options of their client.
+    async fn create_waste(&self) -> SubmitOptions {
+        let options = create_options(0, false);
+        for chunk in sign_transfers(0, 1..20_001).chunks(1_000) {
+            assert!(self.chain.submit_for_client(chunk, options).await.iter().all(Result::is_ok));
+        }
+        *self.source.commit_lag.lock() = Duration::from_secs(1);
+        self.sleep_ms(20).await;
+        options
+    }
+
     async fn sleep_ms(&self, duration_ms: u64) {
         self.runtime.sleep(Duration::from_millis(duration_ms)).await;
     }
@@ -154,23 +165,48 @@ fn a_verifier_checks_its_queue_only_once_no_other_node_serves_it() {
 #[test]
 fn gapped_retries_are_refused_unchecked_only_while_the_chain_is_saturated() {
     run_node(async |node| {
-        let (gapped, options) = (sign_transfers(0, 1..20_002), create_options(0, false));
-        for chunk in gapped[..20_000].chunks(1_000) {
-            assert!(node.chain.submit_for_client(chunk, options).await.iter().all(Result::is_ok));
-        }
-        *node.source.commit_lag.lock() = Duration::from_secs(1);
-        node.sleep_ms(20).await;
-        let (finalized, priority) = (sign_transfers(1, 0..1).remove(0), sign_priority_transfer(2));
+        let (options, pooled) = (node.create_waste().await, sign_transfers(0, 1..2).remove(0));
+        let [new, finalized, executed] = sign_transfers(1, 0..3).try_into().unwrap();
         node.chain.overload.apply_finalized([keccak256(&finalized)].iter());
-        let transactions = [gapped[20_000].clone(), gapped[0].clone(), finalized, priority];
+        node.chain.overload.apply_executed([keccak256(&executed)].iter());
+        let transactions = [new, pooled, finalized, executed, sign_priority_transfer(2)];
         let mut expected = transactions.each_ref().map(|raw| Ok(keccak256(raw)));
         expected[0] = REFUSAL;
+        // The executed one goes to admission, which finds it behind the refused nonce in this unchanging state.
+        expected[3] = Err(Overload::PredecessorRefused { nonce: 0 }.into());
         assert_eq!(node.chain.submit_for_client(&transactions, options).await, expected);
         assert_eq!((node.chain.overload.get_deferred_count(), node.chain.get_transaction_count()), (0, 20_001));
-        assert!(node.chain.submit_for_client(&sign_transfers(3, 0..1), create_options(1, false)).await[0].is_ok());
+        for (nonces, options) in [(0..1, options), (1..3, create_options(1, false))] {
+            assert!(node.chain.submit_for_client(&sign_transfers(3, nonces), options).await.iter().all(Result::is_ok));
+        }
 
         node.sleep_ms(1_100).await;
-        assert!(node.chain.submit_for_client(&transactions[..1], options).await[0].is_ok());
+        assert!(node.chain.submit_for_client(&transactions[..2], options).await[0].is_ok());
+    });
+}
+
+#[test]
+fn queued_bytes_are_not_refused_to_a_call_that_does_not_opt_in() {
+    run_node(async |node| {
+        let options = node.create_waste().await;
+        // Admission would refuse them too, for their gap.
+        let transactions = sign_transfers(1, 70_000..70_002);
+        assert_eq!(count_deferred(&node.chain.submit_for_client(&transactions, create_options(0, true)).await), 2);
+        for transactions in [&transactions[..], &transactions[..1]] {
+            let expected = transactions.iter().map(|raw| Err(AdmissionError::AlreadyDeferred(keccak256(raw))));
+            assert_eq!(node.chain.submit_for_client(transactions, options).await, Vec::from_iter(expected));
+        }
+    });
+}
+
+#[test]
+#[should_panic(expected = "PAY-50")]
+fn a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes() {
+    run_node(async |node| {
+        let (options, transactions) = (node.create_waste().await, sign_transfers(1, 0..2));
+        let later = (0..2 * RECENT_GENERATION_LENGTH).map(|index| keccak256(index.to_le_bytes()));
+        node.chain.overload.apply_finalized(Vec::from_iter(transactions.iter().map(keccak256).chain(later)).iter());
+        assert_ne!(node.chain.submit_for_client(&transactions, options).await[0], REFUSAL, "PAY-50");
     });
 }
 

@@ -8,6 +8,7 @@ use interlane_rpc_types::ErrorCode;
 use serde::Serialize;
 
 use super::calls::convert_request;
+use super::signing_window::MAX_FILL_HOLD;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
 
@@ -37,7 +38,7 @@ impl Chain {
     pub(super) async fn fill_request(&self, mut request: TransactionRequest) -> Result<FilledTransaction> {
         // First, so that the fees and the estimate are current.
         if request.nonce.is_none() {
-            self.wait_for_signing_window().await;
+            self.wait_for_signing_window(MAX_FILL_HOLD).await;
         }
         fill_fees(&mut request, self.quote_fees()?.suggested_fee_cap);
         match request.gas {

@@ -23,8 +23,10 @@ const ORDERING_DURATION: Duration = Duration::from_millis(150);
 const RATE_INTERVAL: Duration = Duration::from_millis(250);
 /// A wallet that has not sent after this time only wanted to know its nonce.
 const SIGNING_TIMEOUT: Duration = Duration::from_millis(250);
-/// A wallet then gets its nonce anyway, which it needs to force or cancel a payment. viem gives up after 10 s.
-const MAX_HOLD: Duration = Duration::from_secs(8);
+/// A wallet then gets its nonce anyway. viem, which asks `eth_fillTransaction` for it, gives up after 10 s.
+pub(super) const MAX_FILL_HOLD: Duration = Duration::from_secs(8);
+/// The project's clients read the pending nonce to force or cancel a payment during a stall, and give up after 5 s.
+pub(super) const MAX_NONCE_HOLD: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct State {
@@ -122,14 +124,14 @@ impl SigningWindow {
 }
 
 impl Chain {
-    /// Waits until the caller may start a payment.
-    pub(super) async fn wait_for_signing_window(&self) {
+    /// Waits until the caller may start a payment, or for `max_hold`.
+    pub(super) async fn wait_for_signing_window(&self, max_hold: Duration) {
         if let Some(release) = self.signing_window().add_wallet(Instant::now())
             && let Ok(_permit) = self.reserve_waiting_call()
         {
             let caller = Caller::get_current();
             caller.release_call_permit();
-            timeout_at(caller.received_at + MAX_HOLD, release).await.ok();
+            timeout_at(caller.received_at + max_hold, release).await.ok();
         }
     }
 }

@@ -1,0 +1,50 @@
+/** Wallets that start payments while ordering stalls. */
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { privateKeyToAccount } from "viem/accounts";
+import { startDevnet } from "./support/devnet.js";
+import { getResult } from "./support/rpc.js";
+
+/** The request timeout of the project's clients, which read the nonce to force or cancel a payment. */
+const CLIENT_TIMEOUT_MS = 5_000;
+const WINDOW = 512;
+
+const { network, signalRole } = await startDevnet();
+const { chainId, rpcUrls } = network.rollups[0];
+const call = (method: string, ...parameters: unknown[]) =>
+  getResult(rpcUrls[0], method, ...parameters);
+
+test("a stall holds a wallet's fill, and gives out the pending nonce within the clients' timeout", async (context) => {
+  const account = privateKeyToAccount(network.accounts[1].privateKey);
+  const fields = {
+    chainId,
+    to: account.address,
+    gas: 21_000n,
+    maxFeePerGas: 1_000n,
+  };
+  const readNonce = () =>
+    call("eth_getTransactionCount", network.accounts[2].address, "pending");
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
+  let holdMs = 0;
+  for (let nonce = 0; holdMs < 2_000; nonce++) {
+    assert(nonce < 8 * WINDOW, "no request was held");
+    const [raw, start] = [
+      await account.signTransaction({ ...fields, nonce }),
+      performance.now(),
+    ];
+    assert.equal(await readNonce(), "0x0");
+    holdMs = performance.now() - start;
+    await call("eth_sendRawTransaction", raw);
+  }
+  assert(holdMs < CLIENT_TIMEOUT_MS, `the nonce was held for ${holdMs} ms`);
+
+  const fill = call("eth_fillTransaction", {
+    from: account.address,
+    to: account.address,
+  });
+  assert.equal(await Promise.race([fill, readNonce()]), "0x0");
+  signalRole("sequencer", "SIGCONT");
+  assert(Number((await fill).tx.nonce) >= WINDOW);
+});
