@@ -21,8 +21,8 @@ use crate::http::{HttpRequest, HttpResponse, describe_invalid_request};
 use crate::refusal::REFUSAL_TIMEOUT;
 use crate::session::{Notifications, Session};
 
-/// Calls of one connection that run at a time, apart from those that wait for a receipt. Further requests stay in the
-/// socket, where an overloaded chain cannot refuse them.
+/// Calls of one connection that run at a time, apart from those that wait for a receipt or for an overloaded
+/// chain. Further requests stay in the socket, so that a short burst is not refused.
 const MAX_CONCURRENT_CALLS: usize = 256;
 /// Messages that wait for the socket. Their bytes count against the memory budget.
 const MAX_OUTGOING_MESSAGES: usize = 256;

@@ -91,6 +91,7 @@ impl ChainPool {
         options: SubmitOptions,
     ) -> Vec<AdmissionResult> {
         let admit_transactions = async |transactions: Vec<Bytes>| {
+            self.overload.record_admission(options.client, transactions.len(), self.context.runtime.now());
             let mut results = self.admit_transactions(transactions.clone(), options).await;
             self.overload.review_refusals(&transactions, &mut results);
             results

@@ -15,7 +15,7 @@ const TOLERATED_DELAY: Duration = Duration::from_millis(50);
 const BASELINE_PERIOD: Duration = Duration::from_secs(10);
 /// Observations that are further apart do not show when a commitment arrived.
 const MAX_OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
-/// The share of the capacity halves in this time while commitments are late.
+/// The share of the capacity halves in this time while commitments are just late, and faster the later they are.
 const SHARE_HALF_LIFE: Duration = Duration::from_millis(400);
 /// Otherwise it grows from 0 to 1 in this time.
 const SHARE_RECOVERY_DURATION: Duration = Duration::from_secs(4);
@@ -43,12 +43,14 @@ impl LagController {
             self.record_delay(previous.commit_lag, now);
         }
         let baseline = self.min_delays.into_iter().flatten().min().unwrap_or_default();
-        let is_late = load.commit_lag > baseline * 3 / 2 + block_time + TOLERATED_DELAY;
+        let lateness = load.commit_lag.div_duration_f64(baseline * 3 / 2 + block_time + TOLERATED_DELAY);
+        let is_late = lateness > 1.0;
         if is_late {
             self.saturated_until = now + SATURATION_LIFETIME;
         }
         let share = if is_late && has_backlog {
-            (1.0 - self.reduction) * (-elapsed.min(MAX_OBSERVATION_INTERVAL).div_duration_f64(SHARE_HALF_LIFE)).exp2()
+            let half_life_count = elapsed.min(MAX_OBSERVATION_INTERVAL).div_duration_f64(SHARE_HALF_LIFE);
+            (1.0 - self.reduction) * (-half_life_count * lateness).exp2()
         } else {
             1.0 - self.reduction + elapsed.div_duration_f64(SHARE_RECOVERY_DURATION)
         };

@@ -41,8 +41,10 @@ const MAX_CHECK_WAIT_BEFORE_REFUSAL: Duration = Duration::from_millis(500);
 const MIN_CHECK_BACKLOG: usize = 1_024;
 /// Of the transactions that would be refused, one in this many is still checked if it offers a higher fee.
 const PRIORITY_DIVISOR: usize = 16;
-/// The pool has a backlog once a transaction has waited this long for the send window.
-const MAX_SEND_WAIT: Duration = Duration::from_millis(200);
+/// The chain is throttled once its pool would take one execution thread this long. A burst drains faster without that.
+const MAX_UNTHROTTLED_BACKLOG: Duration = Duration::from_secs(2);
+/// See [`ChainPool::is_overloaded`].
+const OVERLOAD_WAIT: Duration = Duration::from_secs(1);
 /// The load is measured again for a request after this time.
 const LOAD_LIFETIME: Duration = Duration::from_millis(10);
 /// Fills a hash table of 4 MiB. A retry crosses its transaction's receipt by a second at most.
@@ -86,6 +88,10 @@ impl OverloadControl {
 
     pub fn record_waste(&self, client: ClientId, byte_count: isize, now: Instant) {
         self.waste.lock().record_waste(client, byte_count, now);
+    }
+
+    pub fn record_admission(&self, client: ClientId, count: usize, now: Instant) {
+        self.waste.lock().record_admission(client, count, now);
     }
 
     pub fn apply_executed<'a>(&self, hashes: impl Iterator<Item = &'a Hash>) {
@@ -141,11 +147,18 @@ impl ChainPool {
     /// Returns the chain's load, with the capacity that its recent commitments support.
     pub(crate) fn measure_load(&self, now: Instant) -> ChainLoad {
         let load = self.source.measure_load(now);
-        let oldest_time = self.lock_pool().get_oldest_outgoing_time();
-        let has_backlog = oldest_time.is_some_and(|time| now > time + MAX_SEND_WAIT) || self.overload.has_deferred();
+        let max_gas = load.work_per_second * MAX_UNTHROTTLED_BACKLOG.as_secs_f64();
+        let queued_gas = self.lock_pool().get_queued_gas();
+        let has_backlog = queued_gas as f64 > max_gas || self.overload.has_deferred();
         let mut lag = self.overload.lag.lock();
         lag.record_load(load, has_backlog, self.context.get_block_time(), now);
         ChainLoad { work_per_second: lag.get_capacity(), ..load }
+    }
+
+    /// Returns whether a transaction has waited long to be sent, or has recently been refused unchecked.
+    pub fn is_overloaded(&self) -> bool {
+        let (now, pool) = (self.context.runtime.now(), self.lock_pool());
+        pool.has_recent_refusal(now) || pool.get_oldest_outgoing_time().is_some_and(|time| now > time + OVERLOAD_WAIT)
     }
 
     fn get_pressure(&self, now: Instant) -> Pressure {

@@ -117,6 +117,7 @@ fn a_client_without_funds_leaves_others_memory_and_turns() {
         assert!(sent[2 * BACKLOG_COUNT as usize..] == funded);
         // All memory is free again.
         node.create_backlog(2).await;
+        let unfunded = sign_transfers(UNFUNDED + 1, 0..12_000);
         assert_eq!(
             count_deferred(&node.chain.submit_for_client(&unfunded, create_options(2, true)).await),
             deferred_count

@@ -13,6 +13,8 @@ use crate::ClientId;
 const MAX_DEBT: f64 = (8 << 20) as f64;
 /// A debt exceeds [`MAX_DEBT`] by at most this, so a client is tried again after a second.
 const REPAYMENT_PER_SECOND: f64 = (256 << 10) as f64;
+/// Below the size of any pooled transaction, so that a released one still lowers the debt.
+const ADVANCE_BYTES: isize = 384;
 /// Debts that have been repaid are removed once there are this many, or twice as many as after the last removal.
 const MIN_PRUNED_LENGTH: usize = 1_024;
 
@@ -45,6 +47,14 @@ impl WasteDebts {
         if self.debts.len() >= MIN_PRUNED_LENGTH.max(2 * self.retained_length) {
             self.debts.retain(|_, debt| debt.compute_remainder(now) > 0.0);
             self.retained_length = self.debts.len();
+        }
+    }
+
+    /// Charges a client that is near its limit for `count` transactions before their check. Otherwise all that it sends
+    /// until the first result would pass.
+    pub fn record_admission(&mut self, client: ClientId, count: usize, now: Instant) {
+        if self.debts.get(&client).is_some_and(|debt| debt.compute_remainder(now) > MAX_DEBT / 2.0) {
+            self.record_waste(client, count as isize * ADVANCE_BYTES, now);
         }
     }
 

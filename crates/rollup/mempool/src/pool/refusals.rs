@@ -26,6 +26,8 @@ pub(super) struct RefusedNonces {
     by_sender: Generations<Address, (u64, Instant)>,
     /// Until when each nonce of an unknown sender counts as refused.
     unattributed: Generations<u64, Instant>,
+    /// The latest of those times.
+    unattributed_until: Instant,
 }
 
 impl Default for RefusedNonces {
@@ -33,6 +35,7 @@ impl Default for RefusedNonces {
         Self {
             by_sender: Generations::new(SENDER_GENERATION_LENGTH),
             unattributed: Generations::new(NONCE_GENERATION_LENGTH),
+            unattributed_until: Instant::default(),
         }
     }
 }
@@ -57,9 +60,14 @@ impl RefusedNonces {
 impl Pool {
     /// Records that transactions with `nonces` were refused before the recovery of their senders.
     pub fn record_unattributed_refusals(&mut self, nonces: &[u64], now: Instant) {
+        self.refused.unattributed_until = now + REFUSAL_LIFETIME;
         for &nonce in nonces {
             self.refused.unattributed.insert_record(nonce, now + REFUSAL_LIFETIME);
         }
+    }
+
+    pub fn has_recent_refusal(&self, now: Instant) -> bool {
+        now < self.refused.unattributed_until
     }
 
     /// Returns the nonce that the transaction with `hash` waits for, if it is provisional.

@@ -165,6 +165,10 @@ impl Chain {
             Ok(handle) => handle,
             Err(error) => return vec![Err(error); transactions.len()],
         };
+        // Further requests would wait in the socket, unseen by the limits of admission, until their client repeats them.
+        if waits_for_ordering && handle.pool().is_overloaded() {
+            caller.release_call_permit();
+        }
         let mut results = handle.pool().submit_for_client(&transactions, options).await;
         if let [Ok(hash)] = results[..] {
             self.signing_window().record_send(hash, Instant::now());
