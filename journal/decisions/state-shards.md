@@ -54,7 +54,7 @@ the whole bucket, so that a restarted node warms a hundred keys with each read.
 
 ## What failed
 
-**Buckets at every third level.** A branch spans three bits, so we first let buckets end only there, with at most 256 keys. They then vary by a factor of eight.
+**Buckets at every third level** (`3d7299d`). A branch spans three bits, so we first let buckets end only there, with at most 256 keys. They then vary by a factor of eight.
 500 million keys had 238 in each, and 600 million would have needed 1.4 GB of branches, so the target would have been met just before a cliff.
 Buckets now have any depth and at most 128 keys. A stub can span two or four children, and a branch of stubs keeps one hash for each instead of fourteen.
 
@@ -65,7 +65,7 @@ Buckets now have any depth and at most 128 keys. A stub can span two or four chi
 
 The second run also had a smaller budget, and prefetched once for each block.
 
-**A scan-resistant cache.** `quick_cache` evicts first what was read once, which is every prefetched bucket. On an idle machine at 500 million keys an update
+**A scan-resistant cache** (`330721a`, and `8c00064` without counting hits). `quick_cache` evicts first what was read once, which is every prefetched bucket. On an idle machine at 500 million keys an update
 made 1.10 reads, and the extra tenth, read one at a time, took three quarters of the time: 33,900 to 36,700 updates a second in three runs. We guessed that hits promoted every bucket,
 and stopped counting them. That was worse: 55,000 for ten seconds, and then 1.98 reads and 21,000. With a plain queue, 0.5% of a block's keys miss.
 
