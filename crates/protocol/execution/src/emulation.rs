@@ -65,7 +65,8 @@ impl ChainState {
     }
 
     fn read_token_metadata(&self, registry: &RegistryView, asset: AssetIndex, offset: u64) -> Hash {
-        let (spec, issued) = (&registry.assets[usize::from(asset.0)], registry.issued_amounts[usize::from(asset.0)]);
+        let spec = &registry.assets[usize::from(asset.0)];
+        let issued = registry.get_issued_amount(asset, self.header().asset_count);
         let names = (spec.name.clone(), spec.symbol.clone()).abi_encode_params();
         let supply = self.get_totals(asset).compute_supply(issued);
         let numbers = [supply, spec.decimals.into(), registry.fees.new_key_gas.into(), names.len() as u128 / 32];

@@ -55,10 +55,11 @@ pub(crate) struct RegistryView {
     /// Those of every chain, by index.
     pub chain_fees: Vec<FeeParameters>,
     pub assets: Vec<AssetSpec>,
-    /// How much of each asset came into being on this chain.
-    pub issued_amounts: Vec<Amount>,
+    /// How much of each asset comes into being on this chain.
+    issued_amounts: Vec<Amount>,
     /// Whether the network started under rules version 1.
     pub has_version_1_history: bool,
+    is_ledger: bool,
     own_id: Option<ChainId>,
     fee_changes: Vec<FeeChange>,
     chain_indexes: HashMap<ChainId, ChainIndex>,
@@ -80,6 +81,7 @@ impl RegistryView {
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
             has_version_1_history: !registry.rules.get_version_at(0).has(Feature::ContractDeletion),
+            is_ledger: own_index == ChainIndex::LEDGER,
             own_id,
             fee_changes: fee_changes.to_vec(),
             chain_indexes: registry.iter_chains().take(chain_count).map(|(index, spec)| (spec.id, index)).collect(),
@@ -98,6 +100,13 @@ impl RegistryView {
     pub fn get_call_costs(&self, fee_change_count: u32) -> GasCosts {
         let changes = self.fee_changes.get(..fee_change_count as usize).unwrap_or(&self.fee_changes);
         GasCosts::from(find_fee_parameters(changes, self.own_id)).compute_minimum(self.fees.into())
+    }
+
+    /// Returns how much of `asset` has come into being on this chain, once a block has used `asset_count` assets.
+    pub fn get_issued_amount(&self, asset: AssetIndex, asset_count: u16) -> Amount {
+        let index = usize::from(asset.0);
+        let is_pending = self.is_ledger && asset.0 >= asset_count;
+        self.issued_amounts[index] - if is_pending { self.assets[index].issued_amount } else { 0 }
     }
 
     pub fn find_chain(&self, chain: ChainId) -> Option<ChainIndex> {

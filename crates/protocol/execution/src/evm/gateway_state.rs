@@ -32,6 +32,8 @@ pub struct GatewayState {
     /// That of the block, also in a simulation that pays no fee.
     pub base_fee: u64,
     pub registry: Arc<RegistryView>,
+    /// A call in an earlier block sees every asset of `registry`, but only this many have their issued amounts.
+    pub issued_asset_count: u16,
     /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
     /// before the network does.
     pub refusal_rules: RulesVersion,
@@ -65,6 +67,7 @@ impl GatewayState {
             refusal_rules: registry.rules_version,
             gas_costs: registry.rules_version.has(Feature::BaseFees).then(|| registry.fees.into()),
             registry,
+            issued_asset_count: parent.header().asset_count,
             frozen_chains: ChainSet::default(),
             drain_times_ms: Arc::default(),
             fee_gas_price: 0,
@@ -144,7 +147,7 @@ impl GatewayState {
     /// Returns the sum of the token's balances on this chain at this point of the transaction.
     pub fn compute_token_supply(&mut self, journal: &mut StateJournal, asset: AssetIndex, token: Address) -> U256 {
         self.drop_reverted_sends(journal);
-        let issued = self.registry.issued_amounts[usize::from(asset.0)];
+        let issued = self.registry.get_issued_amount(asset, self.issued_asset_count);
         let settled =
             find_totals(&self.flows.totals, asset).compute_supply(self.parent.get_totals(asset).compute_supply(issued));
         let incoming =

@@ -188,6 +188,7 @@ impl Machine {
                 }
             }
         }
+        self.gateway().issued_asset_count = self.gateway().registry.assets.len() as u16;
         (issued, receipts)
     }
 

@@ -239,6 +239,26 @@ fn issuance_has_a_receipt_with_a_transfer_log() {
 }
 
 #[test]
+fn a_block_before_the_issuance_of_an_asset_has_none_of_its_supply() {
+    let mut network = Network::new();
+    network.execute_items(LEDGER, &[]);
+    let earlier_state = network.states[&LEDGER].clone();
+    let token = derive_asset_address(add_asset(&mut network, 500));
+    network.execute_items(LEDGER, &[]);
+    let read_supply = |state: &ChainState, block| {
+        let request = CallRequest { block, ..create_request(token, &IERC20::totalSupplyCall.abi_encode()) };
+        U256::from_be_slice(&state.call(&request, &network.registry).unwrap()).to::<u64>()
+    };
+    assert_eq!(read_supply(&earlier_state, CallBlock::Own), 0);
+    assert_eq!(read_supply(&earlier_state, CallBlock::Next), 500);
+    assert_eq!(read_supply(&network.states[&LEDGER], CallBlock::Own), 500);
+    let supply_slot = U256::ONE << 160;
+    for (state, expected) in [(&earlier_state, 0), (&network.states[&LEDGER], 500)] {
+        assert_eq!(state.get_emulated_storage(token, supply_slot, &network.registry), Hash::from(U256::from(expected)));
+    }
+}
+
+#[test]
 fn version_1_blocks_have_the_hashes_that_release_0_4_0_computed() {
     let mut network = Network::with_rules(RulesVersion::V1);
     assert_eq!(sweep_repeatedly(&mut network, true), [true, false, false]);
