@@ -26,7 +26,7 @@ use xxhash_rust::xxh3::xxh3_128_with_seed;
 use self::page::{Key, PackedValue};
 use self::reader::Source;
 pub use self::reader::{MAX_PAST_READS, PastReader};
-use self::run::{BlockSpan, PARTIAL_SUFFIX, Run, Summary};
+use self::run::{BlockSpan, PARTIAL_SUFFIX, RUN_SUFFIX, Run, Summary};
 use crate::error::Result;
 use crate::index::MAX_BLOCK_NUMBER;
 
@@ -101,7 +101,9 @@ impl StateHistory {
         let (partial_names, names): (Vec<_>, Vec<_>) =
             directory.list_files()?.into_iter().partition(|name| name.ends_with(PARTIAL_SUFFIX));
         partial_names.iter().try_for_each(|name| directory.remove_file(name))?;
-        let mut found_runs: Vec<_> = names.iter().map(|name| Run::open(&directory, name)).try_collect()?;
+        // Another program's file would count as damage, for which the node sets the whole directory aside.
+        let run_names = names.iter().filter(|name| name.ends_with(RUN_SUFFIX));
+        let mut found_runs: Vec<_> = run_names.map(|name| Run::open(&directory, name)).try_collect()?;
         found_runs.sort_by_key(|run| (run.summary().first_id, Reverse(run.summary().last_id)));
         let newest_seed = found_runs.last().map(|run| run.summary().fingerprint_seed);
         let fingerprint_seed = newest_seed.unwrap_or_else(|| runtime.create_rng().random());

@@ -13,6 +13,7 @@ use super::page::{Entry, Key, PackedValue, PageBuilder, PageEntries};
 use crate::error::{HistoryError, Result};
 
 const FORMAT_VERSION: u8 = 1;
+pub(super) const RUN_SUFFIX: &str = ".run";
 /// A file has this suffix until it is complete and durable.
 pub(super) const PARTIAL_SUFFIX: &str = ".partial";
 /// A long merge syncs this much at a time, because a larger write-back would delay the node's other syncs.
@@ -43,7 +44,7 @@ pub(super) struct Summary {
 
 impl Summary {
     pub fn format_file_name(&self) -> String {
-        format!("{:012}-{:012}.v{FORMAT_VERSION}.run", self.first_id, self.last_id)
+        format!("{:012}-{:012}.v{FORMAT_VERSION}{RUN_SUFFIX}", self.first_id, self.last_id)
     }
 
     pub fn list_spans(&self, chain: ChainId) -> impl Iterator<Item = &BlockSpan> {

@@ -174,6 +174,17 @@ fn a_gap_or_an_expiry_makes_earlier_states_unavailable() {
 }
 
 #[test]
+fn an_unrelated_file_in_the_directory_is_not_damage() {
+    Simulation::run(1, |simulation| async move {
+        let runtime = simulation.start_process("node");
+        let model = write_blocks(&open_history(&runtime), 3, |_| false);
+        open_directory(&runtime).write_file(".DS_Store", b"metadata").unwrap();
+        model.check_state(&open_history(&runtime), (0, 3), 0..KEY_COUNT).unwrap();
+        assert_eq!(runtime.disk_health().get_damage(), None);
+    });
+}
+
+#[test]
 fn a_damaged_or_missing_file_gives_an_error_and_never_another_value() {
     let mut rng = StdRng::seed_from_u64(3);
     for damage_index in 0..60 {
