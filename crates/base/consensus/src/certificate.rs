@@ -23,17 +23,22 @@ pub(crate) fn encode_finalization(finalization: &Finalization) -> Bytes {
     let signatures = signatures
         .filter_map(|(signer, signature)| Some((signer.get().try_into().ok()?, B512::from_slice(signature.get()?))))
         .collect();
-    codec::encode(&LogCertificate { view: proposal.round.view().get(), parent_view: proposal.parent.get(), signatures })
-        .into()
+    codec::encode(&LogCertificate {
+        view: proposal.round.view().get(),
+        parent_view: proposal.parent.get(),
+        signatures,
+        epoch: proposal.round.epoch().get(),
+    })
+    .into()
 }
 
 /// Reverses [`encode_finalization`], without checking the signatures.
 pub(crate) fn decode_finalization(header_hash: Hash, bytes: &[u8], validator_count: usize) -> Option<Finalization> {
-    let LogCertificate { view, parent_view, signatures } = codec::decode(bytes).ok()?;
+    let LogCertificate { view, parent_view, signatures, epoch } = codec::decode(bytes).ok()?;
     let signers = signatures.iter().map(|(index, _)| Participant::new((*index).into()));
     let signers = Signers::new(validator_count.try_into().ok()?, signers).ok()?;
     let signatures = signatures.iter().map(|(_, bytes)| Some(ed25519::Signature::decode(bytes.to_vec()).ok()?.into()));
-    let round = Round::new(Epoch::zero(), View::new(view));
+    let round = Round::new(Epoch::new(epoch), View::new(view));
     Some(Finalization {
         proposal: Proposal::new(round, View::new(parent_view), header_hash.0.into()),
         certificate: ed25519::certificate::Certificate { signers, signatures: signatures.collect::<Option<_>>()? },

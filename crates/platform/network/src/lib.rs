@@ -22,7 +22,10 @@ mod routing;
 mod server;
 mod transport;
 
-use std::{collections::BTreeMap, marker::PhantomData, sync::Arc};
+use std::any::{Any, TypeId};
+use std::collections::BTreeMap;
+use std::marker::PhantomData;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
 pub use client::Subscription;
@@ -95,6 +98,8 @@ struct Inner {
     latencies: hedging::Latencies,
     handlers: server::Handlers,
     interceptors: interceptor::Interceptors,
+    /// See [`Network::get_or_create_service`].
+    services: Mutex<BTreeMap<TypeId, Weak<dyn Any + Send + Sync>>>,
 }
 
 /// One process's endpoint: its identity, its peers' addresses, its connections and its handlers. Clones share them.
@@ -115,6 +120,7 @@ impl Network {
             latencies: hedging::Latencies::default(),
             handlers: server::Handlers::default(),
             interceptors: interceptor::Interceptors::default(),
+            services: Mutex::default(),
         }))
     }
 
@@ -145,6 +151,17 @@ impl Network {
     /// Returns the id of the network. Endpoints of different networks do not connect.
     pub fn network_id(&self) -> NetworkId {
         self.0.identity.network_id
+    }
+
+    /// Returns the one `T` that this endpoint's users share. `create` makes it if none of them holds one.
+    pub fn get_or_create_service<T: Any + Send + Sync>(&self, create: impl FnOnce() -> Arc<T>) -> Arc<T> {
+        let mut services = self.0.services.lock();
+        let existing = services.get(&TypeId::of::<T>()).and_then(|service| service.upgrade()?.downcast().ok());
+        existing.unwrap_or_else(|| {
+            let service = create();
+            services.insert(TypeId::of::<T>(), Arc::<T>::downgrade(&service));
+            service
+        })
     }
 
     /// Sets the `host:port` of `peer`. A change closes the connection to its old address.

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Block, Bytes, Hash};
+use interlane_primitives::{Block, Bytes, Handover, Hash};
 
 crate::define_methods! {
     150: ConsensusMessage => (),
@@ -13,6 +13,7 @@ crate::define_methods! {
     154: GetReceivedVotes => Vec<Bytes>; max_elements = MAX_RECEIVED_VOTES,
     155: GetLogEntries => Vec<LogEntry>; max_elements = MAX_LOG_ENTRIES,
     156: GetNewestFinalization => Option<(Hash, Bytes)>,
+    157: GetHandovers => Vec<Handover>; max_elements = MAX_HANDOVERS,
     160: HasIntactLog => bool,
 }
 
@@ -20,6 +21,8 @@ crate::define_methods! {
 pub const MAX_RECEIVED_VOTES: usize = 8;
 /// Entries in one answer to [`GetLogEntries`].
 pub const MAX_LOG_ENTRIES: usize = 256;
+/// Handovers in one answer to [`GetHandovers`].
+pub const MAX_HANDOVERS: usize = 64;
 
 /// Notification: a small message of simplex, in the library's encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -71,6 +74,12 @@ pub struct LogEntry {
 /// The log's followers answer it too, to anyone.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetNewestFinalization;
+
+/// Call: the first handovers from the one that starts validator epoch `first_epoch`. Every node answers it, to anyone.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHandovers {
+    pub first_epoch: u64,
+}
 
 /// Call: whether the validator holds the log, knows of no damage to its data, and is not being rebuilt.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -25,6 +25,7 @@ mod registry;
 mod release;
 mod rules;
 mod slot;
+mod validator_epoch;
 pub mod varint;
 
 pub use address::*;
@@ -48,3 +49,4 @@ pub use registry::*;
 pub use release::*;
 pub use rules::*;
 pub use slot::*;
+pub use validator_epoch::*;
