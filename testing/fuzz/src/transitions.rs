@@ -112,7 +112,7 @@ pub const CHECKPOINTS: Target = Target {
 pub const BASE_BLOCKS: Target = Target {
     check: |bytes| {
         let Ok(body) = codec::decode::<Body>(bytes) else { return false };
-        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes, rules_signal } = body.clone();
+        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes, signals } = body.clone();
         let Ok(mut builder) = SETTLEMENT.begin_block(1_000, fault, &GenesisBase) else { return false };
         slots.into_iter().for_each(|slot| drop(builder.add_slot(slot)));
         forced.into_iter().for_each(|batch| drop(builder.add_forced(batch)));
@@ -120,7 +120,8 @@ pub const BASE_BLOCKS: Target = Target {
         commitments.into_iter().for_each(|report| drop(builder.add_commitment(report)));
         epoch_end.into_iter().for_each(|grounds| drop(builder.end_epoch(grounds)));
         changes.into_iter().for_each(|change| drop(builder.add_change(change)));
-        rules_signal.into_iter().for_each(|signal| drop(builder.add_rules_signal(signal)));
+        drop(builder.add_readiness(signals.readiness));
+        signals.rules.into_iter().for_each(|signal| drop(builder.add_rules_signal(signal)));
         let block = builder.finish().block;
         assert_eq!(SETTLEMENT.apply(&block, &GenesisBase).unwrap().block, block);
         block.body == body

@@ -53,6 +53,7 @@ fn a_light_client_follows_known_rules_and_names_an_unknown_version() {
         fee_changes: [None, Some(ChainId(42_001))]
             .map(|chain| FeeChange { height: 7, chain, parameters: FeeParameters::default() })
             .into(),
+        ..RulesSchedule::default()
     };
     let registry = Registry { change_count: 2, rules, ..network.genesis.registry.clone() };
 

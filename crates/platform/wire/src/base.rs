@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::limits::{MAX_CHAINS, MAX_REPORT_RELEASES};
 use interlane_primitives::{
     ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet, ChainSpec,
-    CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Registry,
-    Signed, Slot, SlotHeader,
+    CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Readiness,
+    Registry, Signed, Slot, SlotHeader,
 };
 
 use crate::compression::{CompressedField, compress_field, decompress_field};
@@ -39,6 +39,7 @@ crate::define_methods! {
     115: PostDeliveries => (),
     116: PostChange => (),
     117: PostFault => (),
+    118: PostReadiness => (),
 }
 
 /// The chains that a follower asks about.
@@ -306,3 +307,7 @@ impl crate::Undecoded<PostChange> {
 /// Call: a reorg or finality stall, signed with the fault key.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostFault(pub Signed<FaultRequest>);
+
+/// Notification, from its signer only: a pending validator's or storage node's signal, which it repeats while it is ready.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostReadiness(pub Signed<Readiness>);

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::extension::implement_extended_borsh;
 use crate::{
     ApprovedChange, Attestation, BlockRef, Bytes, ChainIndex, CommitmentReport, Epoch, EpochEnd, ForcedBatch, Hash,
-    Hashable, Height, NodeSignature, Rules, Signed, Slot, SlotTip,
+    Hashable, Height, NodeSignature, Readiness, Rules, Signed, Slot, SlotTip,
 };
 
 /// The header of a base block. Its hash is the digest that the log certifies.
@@ -99,13 +99,26 @@ pub struct Body {
     pub commitments: Vec<CommitmentReport>,
     pub epoch_end: Option<EpochEnd>,
     pub changes: Vec<ApprovedChange>,
+    pub signals: Signals,
+}
+
+/// The statements of nodes that let an approved change take effect.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Signals {
     /// A validator's signature on [`crate::PendingActivation::compute_signal_hash`].
-    pub rules_signal: Option<NodeSignature>,
+    pub rules: Option<NodeSignature>,
+    /// The signals of one group are consecutive, and hand it over. They are applied before `rules`.
+    pub readiness: Vec<Signed<Readiness>>,
+}
+
+implement_extended_borsh! {
+    Signals { rules }
+    extension: readiness
 }
 
 implement_extended_borsh! {
     Body { fault, slots, forced, attestations, commitments, epoch_end, changes }
-    extension: rules_signal
+    extension: signals
 }
 
 impl Hashable for Body {

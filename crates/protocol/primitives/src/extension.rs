@@ -88,13 +88,13 @@ pub fn deserialize_extension<T: BorshDeserialize + Default + PartialEq>(
 /// A field in brackets precedes the one that carries the flag.
 #[macro_export]
 macro_rules! implement_extended_borsh {
-    ($name:ident { $([$prefix:ident])? $first:ident, $($field:ident),+ } extension: $extension:ident) => {
+    ($name:ident { $([$prefix:ident])? $first:ident $(, $field:ident)* } extension: $extension:ident) => {
         impl borsh::BorshSerialize for $name {
             fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
                 let is_present = !$crate::extension::is_default(&self.$extension);
                 $(borsh::BorshSerialize::serialize(&self.$prefix, writer)?;)?
                 $crate::extension::FlagCarrier::serialize_with_flag(&self.$first, is_present, writer)?;
-                $(borsh::BorshSerialize::serialize(&self.$field, writer)?;)+
+                $(borsh::BorshSerialize::serialize(&self.$field, writer)?;)*
                 if is_present { borsh::BorshSerialize::serialize(&self.$extension, writer) } else { Ok(()) }
             }
         }
@@ -106,7 +106,7 @@ macro_rules! implement_extended_borsh {
                 Ok(Self {
                     $($prefix,)?
                     $first,
-                    $($field: borsh::BorshDeserialize::deserialize_reader(reader)?,)+
+                    $($field: borsh::BorshDeserialize::deserialize_reader(reader)?,)*
                     $extension: $crate::extension::deserialize_extension(is_present, reader)?,
                 })
             }

@@ -141,6 +141,7 @@ pub struct Genesis {
     pub protocol_version: u8,
     pub timestamp_ms: u64,
     pub parameters: Parameters,
+    /// Those of validator epoch 0.
     pub validators: Vec<NodeId>,
     /// May request reorgs and finality stalls. A production network has none.
     pub fault_key: Option<NodeId>,

@@ -41,6 +41,9 @@ pub const MAX_BLOCK_RELEASES: u64 = 32_768;
 /// Releases in one report. Any block fits, with those of the item that passed [`MAX_BLOCK_RELEASES`].
 pub const MAX_REPORT_RELEASES: usize = 40_000;
 
+/// Validators, or nodes of one storage group, after a change.
+pub const MAX_GROUP_MEMBERS: usize = 256;
+
 /// Encoded size of one signed transaction.
 pub const MAX_TRANSACTION_BYTES: usize = 128 * 1024;
 /// Gas limit of one transaction (EIP-7825).

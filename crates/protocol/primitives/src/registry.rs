@@ -8,8 +8,8 @@ use serde_with::{DisplayFromStr, serde_as};
 
 use crate::extension::{implement_extended_borsh, is_default};
 use crate::{
-    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, FeeParameters, Hash, Hashable, Height, NodeId,
-    NodeSignature, RulesActivation, RulesSchedule,
+    Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, ConsensusParameters, FeeParameters, Hash, Hashable,
+    Height, NodeGroup, NodeId, NodeSignature, RulesActivation, RulesSchedule,
 };
 
 /// A chain's state at block 0.
@@ -78,7 +78,7 @@ pub struct Registry {
     /// The first `leader_count` sequencers lead and vote. The others only cut batches.
     pub leader_count: u16,
     pub storage_groups: Vec<Vec<NodeId>>,
-    /// The keys that approve changes. With none, only the rules can change, by a quorum of validators.
+    /// The keys that approve changes. With none, a quorum of validators approves some kinds of them.
     pub governors: Vec<NodeId>,
     pub governor_threshold: u16,
     /// The `host:port` at which each node, validators included, accepts requests.
@@ -129,7 +129,10 @@ impl Registry {
             RegistryOperation::SetVerifiers { chain, verifiers, .. } => *chain == spec.id && verifiers.contains(&node),
             _ => false,
         };
-        spec.verifiers.contains(&node) || self.scheduled.iter().any(is_scheduled)
+        let is_ledger = self.chains.first().is_some_and(|ledger| ledger.id == spec.id);
+        spec.verifiers.contains(&node)
+            || self.scheduled.iter().any(is_scheduled)
+            || (is_ledger && self.is_future_validator(node))
     }
 
     /// Returns the chains that exist, and then those that are scheduled.
@@ -150,7 +153,7 @@ impl Registry {
         self.chains.first().map_or(&[], |ledger| &ledger.verifiers)
     }
 
-    /// Returns the keys that approve changes, and how many must sign. Validators may only activate rules.
+    /// Returns the keys that approve changes, and how many must sign.
     pub fn get_approvers(&self) -> (&[NodeId], usize) {
         if self.governors.is_empty() {
             (self.validators(), crate::get_quorum(self.validators().len()))
@@ -216,6 +219,27 @@ pub enum RegistryOperation {
     SetFees {
         chain: Option<ChainId>,
         parameters: FeeParameters,
+    },
+    /// Approves the next validator epoch, in place of a pending one. Each added key must sign the change, and so must f+1
+    /// current validators. The epoch starts after `verifier_change_delay`, once its members have signalled readiness.
+    SetValidators {
+        validators: Vec<NodeId>,
+        parameters: ConsensusParameters,
+        /// Skips the delay, and needs the signatures of 2f+1 validators.
+        is_immediate: bool,
+    },
+    /// Like `SetValidators`, for the storage group at `index`.
+    SetStorageGroup {
+        index: u16,
+        members: Vec<NodeId>,
+        is_immediate: bool,
+    },
+    /// Drops the pending members of a group.
+    CancelMembers(NodeGroup),
+    /// Takes effect at once. Each added key must sign the change.
+    SetGovernors {
+        governors: Vec<NodeId>,
+        threshold: u16,
     },
 }
 

@@ -4,7 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::{Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Height, NodeId, Usage, hash_value};
+use crate::extension::{implement_extended_borsh, is_default};
+use crate::{
+    Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Height, Membership, NodeId, Usage, hash_value,
+};
 
 /// Selects which base blocks are valid and what a chain's block executes. [`crate::Feature`] lists what each adds.
 ///
@@ -102,8 +105,8 @@ pub struct Rules {
     pub drain_times_ms: Vec<(ChainIndex, u64)>,
     /// How many of [`RulesSchedule::fee_changes`] are in effect.
     pub fee_change_count: u32,
-    /// The encoding of the header fields that later versions add; empty up to version 3. A program that lacks those
-    /// versions can therefore still authenticate their headers, and report which version it needs.
+    /// The encoding of the header fields that versions after 3 add; see [`crate::Header::decode_next_epoch`]. A program
+    /// that lacks those versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,
 }
 
@@ -153,7 +156,7 @@ pub struct Freeze {
 }
 
 /// The part of the registry that records the rules. It is empty on a network that has only known version 1.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct RulesSchedule {
     /// The activations that have taken effect, oldest first. They are only ever appended.
@@ -165,6 +168,13 @@ pub struct RulesSchedule {
     /// The fee changes that have taken effect, oldest first. They are only ever appended.
     #[serde(default)]
     pub fee_changes: Vec<FeeChange>,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub membership: Membership,
+}
+
+implement_extended_borsh! {
+    RulesSchedule { activations, pending, freezes, fee_changes }
+    extension: membership
 }
 
 impl RulesSchedule {

@@ -126,7 +126,12 @@ fn an_extension_is_flagged_and_absent_while_empty() {
     let request = key.sign(NetworkId::default(), FaultRequest { sequence: 1, fault: Fault::Reorg { depth: 1 } });
     for fault in [None, Some(request.clone())] {
         let body = Body { fault, ..Body::default() };
-        check_extension(body.clone(), Body { rules_signal: Some(request.signature), ..body }, 0, &[0]);
+        check_extension(
+            body.clone(),
+            Body { signals: Signals { rules: Some(request.signature), ..Signals::default() }, ..body },
+            0,
+            &[0],
+        );
     }
 }
 

@@ -27,7 +27,7 @@ impl BlockBuilder<'_> {
     /// Records a validator's support for the pending activation. The signal that completes a quorum fixes its height.
     pub fn add_rules_signal(&mut self, signal: NodeSignature) -> Result<(), SettlementError> {
         self.add_operation(Phase::RulesSignal, Some(signal), |builder, _| {
-            if builder.body.rules_signal.is_some() {
+            if builder.body.signals.rules.is_some() {
                 return Err(SettlementError::OperationOrder);
             }
             let mut registry = Registry::clone(&builder.state.registry);
@@ -43,7 +43,7 @@ impl BlockBuilder<'_> {
                 pending.activation.height = pending.activation.height.max(earliest_height);
             }
             builder.state.set_registry(builder.parent.network_id(), registry);
-            builder.body.rules_signal = Some(signal);
+            builder.body.signals.rules = Some(signal);
             Ok(())
         })
     }

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, HashMap};
 use borsh::BorshSerialize;
 use interlane_primitives::limits::MAX_BODY_BYTES;
 use interlane_primitives::{
-    Block, BlockInput, Body, ChainIndex, FaultRequest, Hash, Height, NodeId, SignatureVerifier, Signed, SlotTip, codec,
+    Block, BlockInput, Body, ChainIndex, FaultRequest, Hash, Height, NodeId, SignatureVerifier, Signed, SlotTip,
+    ValidatorEpoch, codec,
 };
 
 use crate::state::BlockState;
@@ -19,6 +20,7 @@ pub(crate) enum Phase {
     Commitments,
     EpochEnd,
     Changes,
+    Readiness,
     RulesSignal,
 }
 
@@ -53,6 +55,7 @@ impl<'a> BlockBuilder<'a> {
         parent: Settlement,
         timestamp_ms: u64,
         fault: Option<Signed<FaultRequest>>,
+        validator_epoch: &ValidatorEpoch,
         verifier: &'a dyn SignatureVerifier,
     ) -> Result<Self, SettlementError> {
         let body = Body { fault, ..Body::default() };
@@ -67,6 +70,7 @@ impl<'a> BlockBuilder<'a> {
             attesters: HashMap::new(),
             phase: Phase::Slots,
         };
+        builder.adopt_validator_epoch(validator_epoch);
         builder.apply_due_activation()?;
         Ok(builder)
     }

@@ -1,7 +1,8 @@
 //! Why the base layer refuses a block or an operation.
 
 use interlane_primitives::{
-    Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeId, RulesVersion, SignatureError, UnsupportedRules, Usage,
+    Amount, AssetIndex, BlockRef, ChainId, Hash, Height, NodeGroup, NodeId, RulesVersion, SignatureError,
+    UnsupportedRules, Usage,
 };
 
 use crate::ConfigurationError;
@@ -98,14 +99,33 @@ pub enum SettlementError {
     Frozen(ChainId),
     #[error("rollup {0} is not frozen")]
     NotFrozen(ChainId),
-    #[error("new verifiers of a frozen rollup also need the signatures of f+1 validators: {0}")]
+    #[error(
+        "new verifiers of a frozen rollup, and new validators or storage nodes, also need the signatures of f+1 \
+         validators, and an immediate change of members those of 2f+1: {0}"
+    )]
     ValidatorApproval(SignatureError),
     #[error("the operation needs rules version {0}, which the network has not activated")]
     InactiveRules(RulesVersion),
     #[error(
-        "the network has no governors, so a change can only activate rules, and from version 3 revoke, freeze or resume"
+        "the network has no governors, so a change can only activate rules, from version 3 revoke, freeze or resume, \
+         and from version 4 move nodes and replace validators and storage nodes"
     )]
     NoGovernors,
     #[error("no activation is pending, or validator {0} has already signalled support for it")]
     RedundantSignal(NodeId),
+
+    #[error("the added key {0} has not signed the change")]
+    UnprovedKey(NodeId),
+    #[error("no change of {0} is pending")]
+    NoPendingMembers(NodeGroup),
+    #[error("the readiness of node {node} is repeated, or is not for a due change that makes it a member of {group}")]
+    UnexpectedReadiness { group: NodeGroup, node: NodeId },
+    #[error("the height of a readiness signal is {actual}, expected {lowest} to {highest}")]
+    ReadinessHeight { lowest: Height, highest: Height, actual: Height },
+    #[error("the change of {group} waits until height {due_height} is finalized")]
+    ChangeNotFinalized { group: NodeGroup, due_height: Height },
+    #[error("node {node}, which joins {group}, has not signalled its readiness")]
+    MemberNotReady { group: NodeGroup, node: NodeId },
+    #[error("{actual} new members of {group} have signalled their readiness, expected {expected}")]
+    TooFewReadyMembers { group: NodeGroup, expected: usize, actual: usize },
 }

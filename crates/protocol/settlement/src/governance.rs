@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 
 use interlane_primitives::{
-    ApprovedChange, ChainId, ChainSpec, Feature, Genesis, Hashable, Header, Height, NodeId, Parameters, Registry,
-    RegistryChange, RegistryOperation, RulesActivation, RulesVersion, SignatureVerifier, get_fault_tolerance,
+    ApprovedChange, ChainId, ChainSpec, Feature, Genesis, Header, Height, NodeGroup, NodeId, Parameters,
+    PendingMembers, Registry, RegistryChange, RegistryOperation, RulesActivation, RulesVersion,
 };
 
 use crate::activation::schedule_activation;
+use crate::approval::verify_approval;
 use crate::builder::Phase;
 use crate::defects::list_defects;
 use crate::emergency::{freeze_chain, resume_chain, revoke_verifier};
 use crate::fees::{append_fee_change, cancel_fee_changes, raises_prices, reset_inherited_fees};
+use crate::membership::{preview_pending_members, remove_pending_members, schedule_members};
 use crate::safety::{find_fee_risk, is_test_network, list_risks};
 use crate::validation::validate_registry;
 use crate::{BlockBuilder, ConfigurationError, SettlementError};
@@ -72,42 +74,6 @@ pub fn preview_change(
     Ok(changed)
 }
 
-/// Checks the signatures of a change of `registry`.
-pub fn verify_approval(
-    verifier: &dyn SignatureVerifier,
-    registry: &Registry,
-    ApprovedChange { change, signatures }: &ApprovedChange,
-) -> Result<(), SettlementError> {
-    let (hash, (approvers, threshold), validators) =
-        (change.compute_hash(), registry.get_approvers(), registry.validators());
-    if !replaces_frozen_verifiers(registry, change) {
-        return Ok(verifier.verify_quorum(hash, signatures, approvers, threshold)?);
-    }
-    let select_signatures = |is_selected: &dyn Fn(&NodeId) -> bool| {
-        Vec::from_iter(signatures.iter().copied().filter(|signature| is_selected(&signature.signer)))
-    };
-    let by_governors = select_signatures(&|signer| approvers.contains(signer) || !validators.contains(signer));
-    verifier.verify_quorum(hash, &by_governors, approvers, threshold)?;
-    let by_validators = select_signatures(&|signer| validators.contains(signer));
-    (verifier.verify_quorum(hash, &by_validators, validators, get_fault_tolerance(validators.len()) + 1))
-        .map_err(SettlementError::ValidatorApproval)
-}
-
-/// Returns whether `change` sets the verifiers of a rollup that is frozen at that point of the change.
-fn replaces_frozen_verifiers(registry: &Registry, change: &RegistryChange) -> bool {
-    // It runs before any signature is checked, so it must take one pass.
-    let mut frozen = BTreeSet::from_iter(registry.rules.freezes.iter().map(|freeze| freeze.chain));
-    for operation in &change.operations {
-        match operation {
-            RegistryOperation::FreezeChain(chain) => drop(frozen.insert(*chain)),
-            RegistryOperation::ResumeChain(chain) => drop(frozen.remove(chain)),
-            RegistryOperation::SetVerifiers { chain, .. } if frozen.contains(chain) => return true,
-            _ => {}
-        }
-    }
-    false
-}
-
 fn check_sequence(registry: &Registry, change: &RegistryChange) -> Result<(), SettlementError> {
     let (expected, actual) = (registry.change_count, change.sequence);
     if actual == expected { Ok(()) } else { Err(SettlementError::ChangeSequence { expected, actual }) }
@@ -125,6 +91,10 @@ fn apply_change(
         RegistryOperation::RevokeVerifier { .. }
         | RegistryOperation::FreezeChain(_)
         | RegistryOperation::ResumeChain(_) => !version.has(Feature::ValidatorEmergencyOperations),
+        RegistryOperation::SetAddress { .. }
+        | RegistryOperation::SetValidators { .. }
+        | RegistryOperation::SetStorageGroup { .. }
+        | RegistryOperation::CancelMembers(_) => !version.has(Feature::Membership),
         _ => true,
     };
     if current.governors.is_empty() && (change.operations.is_empty() || change.operations.iter().any(needs_governors)) {
@@ -132,7 +102,7 @@ fn apply_change(
     }
     let limits = current.rules.get_target_limits().unwrap_or(genesis_parameters.to_limits());
     let effective_height = height.saturating_add(limits.verifier_change_delay);
-    let mut registry = current.clone();
+    let (mut registry, sequence) = (current.clone(), change.sequence);
     registry.change_count += 1;
     for operation in change.operations.iter().cloned() {
         if let Some(feature) = get_required_feature(&operation).filter(|&feature| !version.has(feature)) {
@@ -140,7 +110,7 @@ fn apply_change(
         }
         match operation {
             RegistryOperation::ActivateRules(activation) => {
-                schedule_activation(&mut registry.rules, &limits, change.sequence, activation)?;
+                schedule_activation(&mut registry.rules, &limits, sequence, activation)?;
             }
             RegistryOperation::FreezeChain(chain) => freeze_chain(&mut registry, chain, height)?,
             RegistryOperation::SetVerifiers { chain, .. } if registry.rules.find_freeze(chain).is_some() => {
@@ -160,6 +130,16 @@ fn apply_change(
                     apply_operation(&mut registry, operation, height)?;
                 }
             }
+            RegistryOperation::SetValidators { validators: members, parameters, is_immediate } => {
+                let (group, parameters) = (NodeGroup::Validators, Some(parameters));
+                let due_height = if is_immediate { height } else { effective_height };
+                schedule_members(&mut registry, PendingMembers { group, members, parameters, sequence, due_height });
+            }
+            RegistryOperation::SetStorageGroup { index, members, is_immediate } => {
+                let (group, parameters) = (NodeGroup::Storage(index), None);
+                let due_height = if is_immediate { height } else { effective_height };
+                schedule_members(&mut registry, PendingMembers { group, members, parameters, sequence, due_height });
+            }
             _ => apply_operation(&mut registry, operation, height)?,
         }
     }
@@ -173,6 +153,10 @@ fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
             Some(Feature::EmergencyOperations)
         }
         RegistryOperation::SetFees { .. } => Some(Feature::BaseFees),
+        RegistryOperation::SetValidators { .. }
+        | RegistryOperation::SetStorageGroup { .. }
+        | RegistryOperation::CancelMembers(_)
+        | RegistryOperation::SetGovernors { .. } => Some(Feature::Membership),
         _ => None,
     }
 }
@@ -198,7 +182,7 @@ fn check_new_problems(
     problem.map_or(Ok(()), |problem| Err(ConfigurationError(problem).into()))
 }
 
-/// Lists the problems of `registry` as it is, and as it will be at each scheduled height.
+/// Lists the problems of `registry` as it is, and as it will be at each scheduled height, with and without its pending members.
 fn list_problems(
     registry: &Registry,
     includes_risks: bool,
@@ -207,8 +191,10 @@ fn list_problems(
     let (mut future, mut problems) = (registry.clone(), Vec::new());
     for operations in std::iter::once(&[][..]).chain(registry.scheduled.chunk_by(|left, right| left.0 == right.0)) {
         operations.iter().try_for_each(|_| apply_next_scheduled(&mut future))?;
-        problems.extend(list_defects(&future, version));
-        problems.extend(includes_risks.then(|| list_risks(&future)).into_iter().flatten());
+        for state in [Some(&future), preview_pending_members(&future).as_ref()].into_iter().flatten() {
+            problems.extend(list_defects(state, version));
+            problems.extend(includes_risks.then(|| list_risks(state)).into_iter().flatten());
+        }
         if includes_risks && version.has(Feature::StrictRegistryChecks) {
             problems.extend(find_fee_risk(&future));
         }
@@ -260,14 +246,26 @@ fn apply_operation(
         RegistryOperation::RevokeVerifier { chain, node } => revoke_verifier(registry, chain, node)?,
         RegistryOperation::ResumeChain(chain) => resume_chain(registry, chain)?,
         RegistryOperation::SetFees { chain, parameters } => append_fee_change(registry, height, chain, parameters)?,
-        RegistryOperation::ActivateRules(_) | RegistryOperation::FreezeChain(_) => {
+        RegistryOperation::CancelMembers(group) => {
+            remove_pending_members(registry, group).ok_or(SettlementError::NoPendingMembers(group))?;
+        }
+        RegistryOperation::SetGovernors { governors, threshold } => {
+            if governors.is_empty() {
+                return Err(ConfigurationError("governors must not be empty, which no change could undo".into()).into());
+            }
+            (registry.governors, registry.governor_threshold) = (governors, threshold);
+        }
+        RegistryOperation::ActivateRules(_)
+        | RegistryOperation::FreezeChain(_)
+        | RegistryOperation::SetValidators { .. }
+        | RegistryOperation::SetStorageGroup { .. } => {
             unreachable!("apply_change handles the operations that depend on their change")
         }
     }
     Ok(())
 }
 
-/// The ledger is not found: its nodes are the validators, which the genesis fixes.
+/// The ledger is not found: its nodes are the validators.
 pub(crate) fn find_rollup(registry: &mut Registry, chain: ChainId) -> Result<&mut ChainSpec, SettlementError> {
     registry.chains.iter_mut().skip(1).find(|spec| spec.id == chain).ok_or(SettlementError::UnknownChain(chain))
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_FORCED_BYTES, MAX_FORCED_GAS, MAX_SLOT_BYTES};
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, Feature, ForcedBatch, Hashable, Height, InputContent, Slot, SlotEntry, SlotHeader,
-    Usage, codec, get_quorum,
+    BlockRef, ChainId, ChainIndex, Feature, ForcedBatch, Height, InputContent, Slot, SlotEntry, SlotHeader, Usage,
+    codec,
 };
 
 use crate::builder::Phase;
@@ -140,9 +140,7 @@ impl BlockBuilder<'_> {
             check_batch_limit(chain, batch.usage, MAX_BATCH_USAGE)?;
             check_anchor_height(anchor_height, batch.min_anchor)?;
         }
-        let members = &self.state.registry.storage_groups[usize::from(manifest.storage_group)];
-        let signatures = &entry.certificate.signatures;
-        Ok(self.verifier.verify_quorum(manifest.compute_hash(), signatures, members, get_quorum(members.len()))?)
+        Ok(self.state.registry.verify_availability(self.verifier, &entry.certificate)?)
     }
 
     fn check_capacity(&self, index: ChainIndex, usage: Usage, limit: Usage) -> Result<(), SettlementError> {

@@ -5,6 +5,7 @@
 //! Nothing here performs I/O or reads a clock.
 
 mod activation;
+mod approval;
 mod builder;
 mod commitments;
 mod defects;
@@ -17,6 +18,7 @@ mod governance;
 mod inflows;
 mod inputs;
 mod log;
+mod membership;
 mod notice;
 mod releases;
 pub mod safety;
@@ -26,11 +28,12 @@ mod state;
 pub mod testing;
 mod validation;
 
+pub use approval::{Cosigners, verify_approval};
 pub use builder::{BlockBuilder, Transition};
 pub use defects::{is_loopback_host, is_reachable_host};
 pub use error::SettlementError;
 pub use fees::raises_prices;
-pub use governance::{preview_change, verify_approval};
+pub use governance::preview_change;
 pub use log::Settlement;
 pub use notice::list_extended_notices;
 pub use validation::{ConfigurationError, validate_genesis};

@@ -14,6 +14,7 @@ use interlane_primitives::{
 
 use crate::activation::compute_rules;
 use crate::epochs::open_epoch;
+use crate::membership::compute_next_epoch;
 use crate::snapshot::{deserialize_states, list_input_heights, restore_input_heights, serialize_states};
 use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
@@ -99,13 +100,12 @@ impl Settlement {
             verifier.verify_quorum(request.value.compute_hash(), &[request.signature], self.fault_key.as_slice(), 1)?;
             parent.apply_fault(request.value, timestamp_ms)?;
         }
-        BlockBuilder::new(parent, timestamp_ms, fault, verifier)
+        BlockBuilder::new(parent, timestamp_ms, fault, &self.get_next_entry_epoch(), verifier)
     }
 
     /// Checks that `block` is a valid next log entry, and returns its effects.
     pub fn apply(&self, block: &Block, verifier: &dyn SignatureVerifier) -> Result<Transition, SettlementError> {
-        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes, rules_signal } =
-            block.body.clone();
+        let Body { fault, slots, forced, attestations, commitments, epoch_end, changes, signals } = block.body.clone();
         let mut builder = self.begin_block(block.header.timestamp_ms, fault, verifier)?;
         slots.into_iter().try_for_each(|slot| builder.add_slot(slot))?;
         forced.into_iter().try_for_each(|batch| builder.add_forced(batch))?;
@@ -113,7 +113,9 @@ impl Settlement {
         commitments.into_iter().try_for_each(|report| builder.add_commitment(report))?;
         epoch_end.into_iter().try_for_each(|grounds| builder.end_epoch(grounds))?;
         changes.into_iter().try_for_each(|change| builder.add_change(change))?;
-        rules_signal.into_iter().try_for_each(|signal| builder.add_rules_signal(signal))?;
+        (signals.readiness.chunk_by(|left, right| left.value.group == right.value.group))
+            .try_for_each(|signals| builder.add_readiness(signals.into()))?;
+        signals.rules.into_iter().try_for_each(|signal| builder.add_rules_signal(signal))?;
         let transition = builder.finish();
         if transition.block.header != block.header {
             let (expected, actual) = (transition.settlement.head.hash, block.header.compute_hash());
@@ -149,9 +151,13 @@ impl Settlement {
     pub(crate) fn append_block(&mut self, timestamp_ms: u64, body: &Body, mut state: BlockState) {
         let (height, schedule) = (self.head.height + 1, &state.registry.rules);
         let finalized_height = self.compute_next_finalized_height(timestamp_ms, schedule.get_current_version());
-        let rules = compute_rules(schedule, &self.genesis_parameters, height, finalized_height);
+        let (mut rules, log_index) =
+            (compute_rules(schedule, &self.genesis_parameters, height, finalized_height), self.header.log_index + 1);
+        if let Some(next_epoch) = compute_next_epoch(&state.registry, body, log_index) {
+            rules.added_fields = codec::encode(&next_epoch).into();
+        }
         let links = Header {
-            log_index: self.header.log_index + 1,
+            log_index,
             log_parent_hash: self.header.compute_hash(),
             height,
             parent_hash: self.head.hash,

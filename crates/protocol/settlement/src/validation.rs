@@ -9,11 +9,13 @@ use interlane_primitives::limits::{
     MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, Feature, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits, NodeId, Parameters,
-    Registry, RulesActivation, RulesSchedule, RulesVersion, derive_asset_address, get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, ConsensusParameters, Feature, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits,
+    Membership, NodeId, Parameters, Registry, RulesActivation, RulesSchedule, RulesVersion, derive_asset_address,
+    get_fault_tolerance,
 };
 
 use crate::defects::list_defects;
+use crate::membership::validate_pending_members;
 
 /// What is wrong with a genesis or a registry.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -27,6 +29,11 @@ macro_rules! require {
         }
     };
 }
+pub(crate) use require;
+
+/// The longest term of a proposer, in views, which bounds how long a faulty one can censor.
+const MAX_TERM_LENGTH: usize = 64;
+const MAX_ROUND_TRIP_MS: u32 = 10_000;
 
 /// Checks that a network can start from `genesis` and keep its promises.
 pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
@@ -49,8 +56,15 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         let unknown = change.chain.filter(|&chain| registry.find_chain(chain).is_none());
         require!(unknown.is_none(), "the fee parameters name unknown chain {}", unknown.unwrap_or_default());
     }
+    let membership = Membership { parameters: registry.rules.membership.parameters, ..Membership::default() };
+    validate_consensus_parameters(&membership.parameters)?;
     require!(
-        registry.rules == RulesSchedule { fee_changes, ..RulesSchedule::from_genesis_version(rules_version) },
+        membership == Membership::default() || rules_version.has(Feature::Membership),
+        "consensus parameters need rules version 4, but the genesis has version {rules_version}"
+    );
+    require!(
+        registry.rules
+            == RulesSchedule { fee_changes, membership, ..RulesSchedule::from_genesis_version(rules_version) },
         "the rules of a genesis must be one activation at height 0, without limits"
     );
     validate_registry(registry)?;
@@ -104,6 +118,15 @@ fn validate_parameters(parameters: &Parameters) -> Result<(), ConfigurationError
     Ok(())
 }
 
+pub(crate) fn validate_consensus_parameters(parameters: &ConsensusParameters) -> Result<(), ConfigurationError> {
+    let ConsensusParameters { term_length, round_trip_ms } = *parameters;
+    require!(
+        round_trip_ms <= MAX_ROUND_TRIP_MS,
+        "round_trip_ms is {round_trip_ms}, expected at most {MAX_ROUND_TRIP_MS}"
+    );
+    validate_count("term_length", term_length as usize, MAX_TERM_LENGTH)
+}
+
 /// Checks that `activation` may follow `version` and `limits`.
 ///
 /// No limit falls, because that would void work in flight, or shorten the notice that users were promised.
@@ -146,6 +169,7 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
     for (index, group) in registry.storage_groups.iter().enumerate() {
         validate_group(registry, &format!("storage group {index}"), group)?;
     }
+    validate_pending_members(registry)?;
     validate_unique("governors", &registry.governors)?;
     if !registry.governors.is_empty() {
         validate_count("governor_threshold", registry.governor_threshold.into(), registry.governors.len())?;
@@ -221,7 +245,7 @@ fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
     Ok(())
 }
 
-fn validate_group(registry: &Registry, name: &str, members: &[NodeId]) -> Result<(), ConfigurationError> {
+pub(crate) fn validate_group(registry: &Registry, name: &str, members: &[NodeId]) -> Result<(), ConfigurationError> {
     require!(!members.is_empty(), "{name} must not be empty");
     for member in members {
         require!(registry.addresses.contains_key(member), "node {member} in {name} has no address");
@@ -229,7 +253,7 @@ fn validate_group(registry: &Registry, name: &str, members: &[NodeId]) -> Result
     validate_unique(name, members)
 }
 
-fn validate_count(name: &str, actual: usize, limit: usize) -> Result<(), ConfigurationError> {
+pub(crate) fn validate_count(name: &str, actual: usize, limit: usize) -> Result<(), ConfigurationError> {
     require!((1..=limit).contains(&actual), "{name} is {actual}, expected 1 to {limit}");
     Ok(())
 }
