@@ -107,7 +107,7 @@ pub(crate) async fn probe_silent_peers(node: Arc<StorageNode>) {
 /// Keeps [`StorageNode::pruning_nodes`] current. A node's own answer counts, and in its absence that of f+1 members.
 pub(crate) async fn track_pruning_nodes(node: Arc<StorageNode>) {
     let members = BTreeSet::from_iter(node.iter_groups().flatten().copied());
-    let validators = &BTreeSet::from_iter(node.client.validators().iter().copied()) - &members;
+    let validators = &BTreeSet::from_iter(node.client.get_validators()) - &members;
     loop {
         let (lists, statuses) =
             join(node.query_peers(&members, &ListPruningNodes), node.query_peers(&validators, &GetBaseStatus)).await;

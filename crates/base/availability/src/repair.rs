@@ -87,7 +87,7 @@ fn find_confirmed_height(sorted: &[Height]) -> Height {
 /// Nothing proves that a validator has the blocks that it claims. If the feed `is_stalled`, those that claim the most count
 /// as silent.
 async fn fetch_pruned_height(node: &StorageNode, is_stalled: bool) -> (Height, BTreeSet<NodeId>) {
-    let validators = node.client.validators();
+    let validators = &node.client.get_validators();
     let statuses = node.query_peers(validators, &GetBaseStatus).await;
     let mut silent =
         BTreeSet::from_iter(validators.iter().copied().filter(|validator| !statuses.contains_key(validator)));

@@ -6,18 +6,21 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use interlane_handovers::Handovers;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
-    BlockRef, ChainSet, Genesis, Header, Height, NodeId, Registry, UnsupportedRules, get_fault_tolerance, get_quorum,
+    BlockRef, Genesis, Header, Height, NodeGroup, NodeId, Registry, UnsupportedRules, ValidatorEpoch,
+    get_fault_tolerance, get_quorum,
 };
 use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders};
 use interlane_wire::{Method, Refusal};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tracing::debug;
 
-use crate::discovery::start_discovery;
+use crate::discovery::{Discovery, select_no_chains};
 use crate::newest_finalization::NewestFinalization;
 use crate::{BaseBlock, BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
 
@@ -27,10 +30,13 @@ const RETRY_DELAY: Duration = Duration::from_millis(50);
 struct Inner {
     network: Network,
     light_client: LightClient,
-    validators: Vec<NodeId>,
+    handovers: Handovers,
+    discovery: Arc<Discovery>,
+    /// The log index of the newest block of any feed, and its registry.
+    newest_registry: Mutex<(u64, Arc<Registry>)>,
     newest_finalization: NewestFinalization,
     /// Present in the first client of `network`, and aborted with it.
-    _tasks: [Option<Task>; 2],
+    _finalization_task: Option<Task>,
 }
 
 /// Fetches verified data from whichever validators answer. It also keeps its [`Network`]'s addresses up to date with
@@ -42,16 +48,17 @@ impl BaseClient {
     /// Creates a client of the network that starts from `genesis`.
     pub fn new(network: &Network, genesis: &Genesis) -> Result<Self, ConfigurationError> {
         let light_client = LightClient::new(genesis)?;
+        let handovers = Handovers::attach(network, genesis.registry.get_validator_epoch());
+        let light_client = light_client.with_epochs(handovers.epochs().clone());
         let newest_finalization = NewestFinalization::default();
         Ok(Self(Arc::new(Inner {
             network: network.clone(),
-            _tasks: [
-                newest_finalization.serve_validators(network, &light_client),
-                start_discovery(network, &light_client, &genesis.validators),
-            ],
+            _finalization_task: newest_finalization.serve_validators(network, &light_client),
+            discovery: Discovery::attach(network, &light_client, &handovers),
+            newest_registry: Mutex::new((0, light_client.get_genesis_state(&select_no_chains()).registry)),
             newest_finalization,
             light_client,
-            validators: genesis.validators.clone(),
+            handovers,
         })))
     }
 
@@ -60,9 +67,32 @@ impl BaseClient {
         &self.0.light_client
     }
 
-    /// Returns the validators.
-    pub fn validators(&self) -> &[NodeId] {
-        &self.0.validators
+    /// Returns the handovers that the process knows.
+    pub fn handovers(&self) -> &Handovers {
+        &self.0.handovers
+    }
+
+    /// Returns the newest known validator epoch.
+    pub fn get_epoch(&self) -> Arc<ValidatorEpoch> {
+        self.light_client().epochs().get_newest()
+    }
+
+    /// Returns the validators of the newest known epoch.
+    pub fn get_validators(&self) -> Vec<NodeId> {
+        self.get_epoch().validators.clone()
+    }
+
+    /// Returns the nodes that may propose soon, and so need every operation: the validators, and the pending ones.
+    pub fn list_recipients(&self) -> Vec<NodeId> {
+        let (mut recipients, registry) = (self.get_validators(), self.0.newest_registry.lock().1.clone());
+        let pending = registry.find_pending_members(NodeGroup::Validators).map_or(&[][..], |pending| &pending.members);
+        recipients.append(&mut pending.iter().copied().filter(|node| !recipients.contains(node)).collect());
+        recipients
+    }
+
+    /// Asks `validator`, which has failed a request, in the background whether it has been replaced.
+    pub(crate) fn check_handovers(&self, validator: NodeId) {
+        self.0.discovery.query_in_background(validator);
     }
 
     /// Follows `chains` from the block after `start`.
@@ -80,8 +110,8 @@ impl BaseClient {
     /// If the network follows rules that this program lacks, it asks the process to exit, and never returns.
     pub async fn wait_for_state(&self, min_height: Height, chains: &ChainFilter) -> FinalizedState {
         let report_error = |error| debug!(%error, "no checkpoint of the base layer yet");
-        let answer_count = get_fault_tolerance(self.validators().len()) + 1;
-        match self.poll_validators(min_height, chains, answer_count, &mut BTreeMap::new(), report_error).await {
+        match self.poll_validators(min_height, chains, count_with_one_correct, &mut BTreeMap::new(), report_error).await
+        {
             Ok(state) => state,
             Err(unsupported) => {
                 self.request_upgrade(unsupported);
@@ -94,8 +124,8 @@ impl BaseClient {
     /// and the chain records differently. It asks only for headers, which every version can decode.
     pub(crate) async fn check_rules_version(&self, validator: NodeId) -> Result<(), UnsupportedRules> {
         let Ok(status) = self.network().call(validator, &GetBaseStatus, CALL_TIMEOUT).await else { return Ok(()) };
-        let chains = ChainFilter::Only(ChainSet::default());
-        let request = GetCheckpoint { height: None, chains, known_registry_hash: status.head.registry_hash };
+        let request =
+            GetCheckpoint { height: None, chains: select_no_chains(), known_registry_hash: status.head.registry_hash };
         let checkpoint = self.network().call(validator, &request, CALL_TIMEOUT).await;
         match checkpoint.map(|checkpoint| self.light_client().verify_finality(&checkpoint.finality)) {
             Ok(Err(VerificationError::UnsupportedRules(unsupported))) => Err(unsupported),
@@ -111,8 +141,8 @@ impl BaseClient {
     /// Returns the newest of f+1 validators' finalized states, so a lying validator cannot pass off an old one.
     pub async fn fetch_latest_state(&self, chains: &ChainFilter) -> Result<FinalizedState, FetchError> {
         let (mut states, mut last_error) = (BTreeMap::new(), None);
-        let answer_count = get_fault_tolerance(self.validators().len()) + 1;
-        let poll = self.poll_validators(0, chains, answer_count, &mut states, |error| last_error = Some(error));
+        let poll =
+            self.poll_validators(0, chains, count_with_one_correct, &mut states, |error| last_error = Some(error));
         let result = self.runtime().timeout(CALL_TIMEOUT, poll).await;
         let result = result.map_err(|timed_out| last_error.unwrap_or(NetworkError::from(timed_out).into()))?;
         Ok(result.map_err(VerificationError::from)?)
@@ -122,7 +152,7 @@ impl BaseClient {
     /// trail that, so this waits for every validator, and after a timeout asks again those that answer.
     pub async fn fetch_confirmed_state(&self, chains: &ChainFilter) -> Result<FinalizedState, FetchError> {
         let mut states = BTreeMap::new();
-        let poll = self.poll_validators(0, chains, self.validators().len(), &mut states, drop);
+        let poll = self.poll_validators(0, chains, |validator_count| validator_count, &mut states, drop);
         if let Ok(result) = self.runtime().timeout(CALL_TIMEOUT, poll).await {
             return Ok(result.map_err(VerificationError::from)?);
         }
@@ -130,13 +160,13 @@ impl BaseClient {
         Ok(states.max_by_key(|state| state.header.block()).expect("the last state is present"))
     }
 
-    /// Fills `states` until it has `answer_count`. It repeats the request to each validator on its own, so that an
-    /// unreachable one delays no other.
+    /// Fills `states` until it has as many as `count_answers` gives for the number of validators. It repeats the request to
+    /// each validator on its own, so that an unreachable one delays no other, and starts again after a handover.
     async fn poll_validators(
         &self,
         min_height: Height,
         chains: &ChainFilter,
-        answer_count: usize,
+        count_answers: fn(usize) -> usize,
         states: &mut BTreeMap<NodeId, FinalizedState>,
         mut report_error: impl FnMut(FetchError),
     ) -> Result<FinalizedState, UnsupportedRules> {
@@ -151,8 +181,11 @@ impl BaseClient {
             }
             Ok((validator, answer))
         };
-        let mut calls: FuturesUnordered<_> =
-            self.validators().iter().map(|&validator| call_validator(validator, false)).collect();
+        let call_all = |epoch: &ValidatorEpoch| {
+            FuturesUnordered::from_iter(epoch.validators.iter().map(|&validator| call_validator(validator, false)))
+        };
+        let mut epoch = self.get_epoch();
+        let mut calls = call_all(&epoch);
         loop {
             let (validator, answer) =
                 calls.next().await.expect("a validator is asked again until it has `min_height`")?;
@@ -165,13 +198,20 @@ impl BaseClient {
                 Ok(Err(error)) => report_error(error.into()),
                 Err(error) => report_error(error.into()),
             }
+            if epoch.number < self.get_epoch().number {
+                epoch = self.get_epoch();
+                calls = call_all(&epoch);
+                states.clear();
+                continue;
+            }
             let is_recent = |state: &&FinalizedState| state.header.block().height >= min_height;
-            if states.len() >= answer_count
+            if states.len() >= count_answers(epoch.validators.len())
                 && let Some(newest) = states.values().filter(is_recent).max_by_key(|state| state.header.block())
             {
                 return Ok(newest.clone());
             }
             if states.get(&validator).filter(is_recent).is_none() {
+                self.check_handovers(validator);
                 calls.push(call_validator(validator, true));
             }
         }
@@ -207,8 +247,9 @@ impl BaseClient {
     /// Returns whether the first 2f+1 validators to answer have all pruned nothing.
     pub async fn is_unpruned(&self) -> bool {
         let call_validator = |&validator| self.network().call(validator, &GetBaseStatus, CALL_TIMEOUT);
-        let answers = FuturesUnordered::from_iter(self.validators().iter().map(call_validator));
-        let quorum = get_quorum(self.validators().len());
+        let validators = self.get_validators();
+        let answers = FuturesUnordered::from_iter(validators.iter().map(call_validator));
+        let quorum = get_quorum(validators.len());
         let statuses = answers.filter_map(|answer| std::future::ready(answer.ok())).take(quorum);
         statuses.filter(|status| std::future::ready(status.earliest_height == 0)).count().await == quorum
     }
@@ -219,18 +260,21 @@ impl BaseClient {
         request: &M,
         verify: impl Fn(M::Response) -> Result<T, VerificationError>,
     ) -> Result<T, FetchError> {
-        let (network, verify) = (self.network(), &verify);
+        let (network, verify, validators) = (self.network(), &verify, self.shuffle_validators(&self.get_epoch()));
+        let max_faulty_count = get_fault_tolerance(validators.len());
         let attempt = |validator| async move {
-            Ok::<_, FetchError>(verify(network.call_with_idle_timeout(validator, request, CALL_TIMEOUT).await?)?)
+            let response = network.call_with_idle_timeout(validator, request, CALL_TIMEOUT).await;
+            let result = response.map_err(FetchError::from).and_then(|response| Ok(verify(response)?));
+            result.inspect_err(|_| self.check_handovers(validator))
         };
         // After a temporary refusal, another attempt may succeed before an unreachable validator times out.
         let should_give_up = |errors: &[&FetchError], unfinished_count| {
             let is_temporary =
                 |error: &&_| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Unavailable(_))));
-            unfinished_count <= get_fault_tolerance(self.validators().len()) && errors.iter().any(is_temporary)
+            unfinished_count <= max_faulty_count && errors.iter().any(is_temporary)
         };
-        let result = network.hedge_requests::<M, _, _, _>(self.shuffle_validators(), attempt, should_give_up).await;
-        result.map_err(|mut errors| errors.pop().expect("a genesis has a validator"))
+        let result = network.hedge_requests::<M, _, _, _>(validators, attempt, should_give_up).await;
+        result.map_err(|mut errors| errors.pop().expect("an epoch has a validator"))
     }
 
     /// Gives the addresses of the finalized `registry` to the network, unless it has those of a later registry.
@@ -238,13 +282,17 @@ impl BaseClient {
         self.network().learn_addresses(registry.change_count, &registry.addresses);
     }
 
-    /// Keeps `block`, which is verified, if it is the newest one with a certificate.
+    /// Keeps the registry and the certificate of `block`, which is verified, if they are the newest.
     pub(crate) fn record_block(&self, block: &BaseBlock) {
         self.0.newest_finalization.record_block(block);
+        let mut newest = self.0.newest_registry.lock();
+        if newest.0 < block.header.log_index {
+            *newest = (block.header.log_index, block.registry.clone());
+        }
     }
 
-    pub(crate) fn shuffle_validators(&self) -> Vec<NodeId> {
-        let mut validators = self.0.validators.clone();
+    pub(crate) fn shuffle_validators(&self, epoch: &ValidatorEpoch) -> Vec<NodeId> {
+        let mut validators = epoch.validators.clone();
         validators.shuffle(&mut self.runtime().create_rng());
         validators
     }
@@ -256,6 +304,10 @@ impl BaseClient {
     pub(crate) fn runtime(&self) -> &Runtime {
         self.network().runtime()
     }
+}
+
+fn count_with_one_correct(validator_count: usize) -> usize {
+    get_fault_tolerance(validator_count) + 1
 }
 
 /// Checks that `headers` are `last` and its nearest ancestors, and returns the next ancestor.

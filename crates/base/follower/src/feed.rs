@@ -4,12 +4,13 @@
 //! correct, so a dead, slow or lying validator costs no time.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use futures::FutureExt;
 use interlane_network::{NetworkError, Subscription};
-use interlane_primitives::{NodeId, get_fault_tolerance};
+use interlane_primitives::{NodeId, ValidatorEpoch, get_fault_tolerance};
 use interlane_runtime::Sleep;
 use interlane_wire::Refusal;
 use interlane_wire::base::{CompressedBaseUpdate, SubscribeBase, SubscribeCompressedBase};
@@ -45,6 +46,8 @@ impl Source {
 pub struct BaseFeed {
     client: BaseClient,
     view: BaseView,
+    /// The epoch whose validators are the sources.
+    epoch: Arc<ValidatorEpoch>,
     sources: Vec<Source>,
     /// Blocks above the head that need no certificate.
     proved_hashes: ProvedHashes,
@@ -52,23 +55,39 @@ pub struct BaseFeed {
     idle_validators: VecDeque<NodeId>,
     /// The validators whose head the view has reached.
     reached_validators: BTreeSet<NodeId>,
+    has_caught_up: bool,
     /// Each validator's latest failure since the last block.
     failures: BTreeMap<NodeId, FetchError>,
 }
 
 impl BaseFeed {
     pub(crate) fn new(client: BaseClient, view: BaseView) -> Self {
-        let idle_validators = VecDeque::from(client.shuffle_validators());
-        let create_source = |_| Source::new(client.runtime().sleep(Duration::ZERO));
-        Self {
-            sources: (0..=get_fault_tolerance(idle_validators.len())).map(create_source).collect(),
+        let mut feed = Self {
+            epoch: client.get_epoch(),
+            sources: Vec::new(),
             client,
             view,
             proved_hashes: ProvedHashes::new(),
-            idle_validators,
+            idle_validators: VecDeque::new(),
             reached_validators: BTreeSet::new(),
+            has_caught_up: false,
             failures: BTreeMap::new(),
-        }
+        };
+        feed.assign_sources();
+        feed
+    }
+
+    /// Gives the feed f+1 sources among the validators of its epoch. A subscription to one of them continues.
+    fn assign_sources(&mut self) {
+        let (validators, runtime) = (&self.epoch.validators, self.client.runtime());
+        let get_peer = |source: &Source| source.subscription.as_ref().map(Subscription::peer);
+        self.sources.retain(|source| get_peer(source).is_some_and(|peer| validators.contains(&peer)));
+        self.sources
+            .resize_with(get_fault_tolerance(validators.len()) + 1, || Source::new(runtime.sleep(Duration::ZERO)));
+        self.idle_validators = self.client.shuffle_validators(&self.epoch).into();
+        self.idle_validators.retain(|&validator| self.sources.iter().all(|source| get_peer(source) != Some(validator)));
+        self.reached_validators.retain(|validator| validators.contains(validator));
+        self.failures.clear();
     }
 
     /// Returns the chain as of the last event.
@@ -78,7 +97,7 @@ impl BaseFeed {
 
     /// Returns whether the feed has, at some time since its start, reached the head of a correct validator.
     pub fn has_caught_up(&self) -> bool {
-        self.reached_validators.len() >= self.sources.len()
+        self.has_caught_up
     }
 
     /// Waits for the next block, for as long as it takes. Cancelling the wait loses nothing.
@@ -87,6 +106,11 @@ impl BaseFeed {
     }
 
     pub(crate) fn poll_next(&mut self, context: &mut Context<'_>) -> Poll<Result<BaseEvent, FeedError>> {
+        let newest_epoch = self.client.get_epoch();
+        if newest_epoch.number > self.epoch.number {
+            self.epoch = newest_epoch;
+            self.assign_sources();
+        }
         // Rotation keeps every subscription drained, even while one always has the next block ready.
         self.sources.rotate_left(1);
         for index in 0..self.sources.len() {
@@ -157,7 +181,8 @@ impl BaseFeed {
                 update.map_err(|error| NetworkError::Malformed { peer: validator, cause: error.to_string() })?;
             let event = update.map(|update| self.view.apply(update)).transpose()?;
             self.reached_validators.extend(is_head.then_some(validator));
-            if is_head && self.reached_validators.len() < source_count {
+            self.has_caught_up |= self.reached_validators.len() >= source_count;
+            if is_head && !self.has_caught_up {
                 // The other sources may never report their heads, so this one moves on to a further validator.
                 *source = Source::new(self.client.runtime().sleep(Duration::ZERO));
                 self.idle_validators.push_back(validator);
@@ -178,7 +203,10 @@ impl BaseFeed {
         let validator = source.subscription.take().expect("only a subscription can fail").peer();
         *source = Source::new(self.client.runtime().sleep(RETRY_DELAY));
         self.idle_validators.push_back(validator);
+        self.client.check_handovers(validator);
         match &error {
+            // It is no sign of a wrong view, so it does not count as a failure.
+            FetchError::Verification(error) if error.is_unknown_epoch() => return Ok(()),
             &FetchError::Verification(VerificationError::UnsupportedRules(unsupported)) => {
                 self.client.request_upgrade(unsupported);
                 return Err(FeedError::UnsupportedRules(unsupported));
@@ -200,7 +228,7 @@ impl BaseFeed {
     /// Fails once every validator has failed, f+1 of them for a cause that a new subscription cannot remove.
     fn check_failures(&self) -> Result<(), FeedError> {
         let is_confirmed = |has_cause: fn(&FetchError) -> bool| {
-            self.failures.len() == self.client.validators().len()
+            self.failures.len() == self.epoch.validators.len()
                 && self.failures.values().filter(|error| has_cause(error)).count() >= self.sources.len()
         };
         if is_confirmed(|error| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))) {

@@ -68,7 +68,7 @@ impl UpdateQueue {
             return Err(VerificationError::BrokenLink { height: block.height });
         }
         if let Some(certificate) = &update.certificate {
-            light_client.verify_certificate(block.hash, certificate)?;
+            light_client.verify_header(&update.header, certificate)?;
             // No ancestor has a later version, so this also covers the updates that the certificate authenticates.
             update.header.rules.version.check_supported()?;
         }

@@ -115,7 +115,7 @@ impl Relayer {
             parameters,
             transfers: Transfers {
                 network,
-                validators: client.validators().into(),
+                base_client: client.clone(),
                 timeout: timeouts.get_request_timeout(),
                 payee: config.payee,
                 parameters,

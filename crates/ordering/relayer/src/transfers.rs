@@ -6,6 +6,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::select_ok;
 use interlane_channel::ProvenDelivery;
+use interlane_follower::BaseClient;
 use interlane_follower::ViewWatch;
 use interlane_network::{Encoded, Network, NetworkError};
 use interlane_primitives::limits::{MAX_DELIVERY_BYTES, MAX_DELIVERY_ENTRIES, MAX_DELIVERY_GAS};
@@ -29,7 +30,7 @@ pub(crate) const MAX_BATCHER_DISADVANTAGE: Duration = Duration::from_millis(40);
 #[derive(Clone)]
 pub(crate) struct Transfers {
     pub network: Network,
-    pub validators: Arc<[NodeId]>,
+    pub base_client: BaseClient,
     /// The timeout of a request, apart from the time for its bytes.
     pub timeout: Duration,
     pub payee: Option<Address>,
@@ -112,10 +113,8 @@ impl Transfers {
             // Validators do not forward deliveries, and any of them may propose the next block.
             Route::Validators => {
                 let request = Encoded::new(&PostDeliveries(deliveries));
-                let calls = self
-                    .validators
-                    .iter()
-                    .map(|&validator| self.network.call_encoded(validator, &request, timeout).boxed());
+                let calls = (self.base_client.list_recipients().into_iter())
+                    .map(|validator| self.network.call_encoded(validator, &request, timeout).boxed());
                 select_ok(calls).await.map(|_| Vec::new())
             }
         }

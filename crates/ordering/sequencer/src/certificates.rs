@@ -5,8 +5,8 @@ use std::sync::{Arc, OnceLock};
 
 use interlane_primitives::limits::{MAX_BATCH_USAGE, MAX_MANIFEST_BATCHES};
 use interlane_primitives::{
-    AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, Manifest, NetworkId, NodeId, Registry,
-    SignatureVerifier, Usage, codec, get_quorum,
+    AvailabilityCertificate, BatchInfo, ChainId, Hash, Hashable, Height, Manifest, NetworkId, NodeId, Registry, Usage,
+    codec,
 };
 use interlane_runtime::Instant;
 
@@ -82,14 +82,8 @@ impl PooledCertificate {
     /// Returns whether the base layer accepts the signatures and the sizes of the batches.
     pub fn is_valid(&self, network_id: NetworkId, registry: &Registry) -> bool {
         *self.is_valid.get_or_init(|| {
-            let AvailabilityCertificate { manifest, signatures } = &*self.certificate;
-            let has_quorum = |members: &Vec<NodeId>| {
-                network_id
-                    .verify_quorum(manifest.compute_hash(), signatures, members, get_quorum(members.len()))
-                    .is_ok()
-            };
-            manifest.batches.iter().all(|batch| batch.usage.fits_within(MAX_BATCH_USAGE))
-                && registry.storage_groups.get(usize::from(manifest.storage_group)).is_some_and(has_quorum)
+            self.certificate.manifest.batches.iter().all(|batch| batch.usage.fits_within(MAX_BATCH_USAGE))
+                && registry.verify_availability(&network_id, &self.certificate).is_ok()
         })
     }
 }

@@ -84,7 +84,7 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     // Slots are notifications, which a failed connection loses.
     if is_leader && height - epoch.last_active_height >= REPOST_BLOCKS {
         for slot in order_book.iter_pending_slots() {
-            sequencer.network.broadcast(&sequencer.genesis.validators, &PostSlots(vec![slot.clone()]));
+            sequencer.network.broadcast(&sequencer.list_proposers(), &PostSlots(vec![slot.clone()]));
         }
     }
     metrics::gauge!("interlane_sequencer_is_leader").set(u8::from(is_leader));
@@ -174,7 +174,7 @@ fn select_fitting_entries(sizes: impl Iterator<Item = (Option<NodeId>, usize)>) 
 fn publish_slot(sequencer: &Sequencer, slot: Arc<Slot>) {
     let inputs = slot.split_by_chain();
     sequencer.previews.publish_slot(&inputs);
-    sequencer.network.broadcast(&sequencer.genesis.validators, &PostSlots(vec![slot.clone()]));
+    sequencer.network.broadcast(&sequencer.list_proposers(), &PostSlots(vec![slot.clone()]));
     peers::share_slot(sequencer, &slot, &inputs);
     metrics::counter!("interlane_sequencer_slots_total").increment(1);
 }

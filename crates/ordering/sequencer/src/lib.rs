@@ -63,6 +63,11 @@ impl Sequencer {
         self.network.runtime()
     }
 
+    /// Returns the validators and the pending ones, which need each operation before their first proposal.
+    fn list_proposers(&self) -> Vec<NodeId> {
+        self.base.get_view().registry().list_future_members(interlane_primitives::NodeGroup::Validators)
+    }
+
     /// Returns the parameters of the genesis. A header states the limits that have been raised since.
     fn parameters(&self) -> &Parameters {
         &self.genesis.parameters

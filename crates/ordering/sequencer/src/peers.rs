@@ -116,5 +116,5 @@ fn report_conflict(sequencer: &Sequencer, header: &Signed<SlotHeader>) {
     metrics::counter!("interlane_sequencer_equivocations_total").increment(1);
     sequencer
         .network
-        .broadcast(&sequencer.genesis.validators, &PostEquivocation(Box::new([conflicting, header.clone()])));
+        .broadcast(&sequencer.list_proposers(), &PostEquivocation(Box::new([conflicting, header.clone()])));
 }

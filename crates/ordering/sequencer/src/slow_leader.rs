@@ -62,7 +62,7 @@ fn has_late_slot(head: &Header) -> bool {
 }
 
 async fn is_slower_than_validators(sequencer: &Sequencer, leader: NodeId) -> bool {
-    let (network, validators) = (&sequencer.network, &sequencer.genesis.validators);
+    let (network, validators) = (&sequencer.network, sequencer.base.get_view().registry().validators().to_vec());
     let leader_call = network.call(leader, &SubmitDeliveries(Vec::new()), PROBE_TIMEOUT);
     let calls = validators.iter().map(|&validator| network.call(validator, &GetBaseStatus, PROBE_TIMEOUT));
     let answers = FuturesUnordered::from_iter(calls).filter(|answer| std::future::ready(answer.is_ok()));

@@ -193,7 +193,7 @@ pub(crate) fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &
         debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");
         metrics::counter!("interlane_sequencer_epoch_votes_total", "reason" => reason).increment(1);
         let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });
-        network.broadcast(&sequencer.genesis.validators, &PostEpochVote(vote));
+        network.broadcast(&sequencer.list_proposers(), &PostEpochVote(vote));
     }
 }
 

@@ -11,6 +11,8 @@ pub enum VerificationError {
     BrokenLink { height: Height },
     #[error("no header of the finality proof names its predecessor as finalized")]
     NotFinalized,
+    #[error("the header at height {height} is later than the end of validator epoch {epoch}, which certified it")]
+    RetiredValidators { epoch: u64, height: Height },
     #[error("wrong block height: expected {expected}, actual {actual}")]
     WrongHeight { expected: Height, actual: Height },
     #[error("the chains listed for height {height} are not the requested chains of that block")]
@@ -24,4 +26,11 @@ pub enum VerificationError {
     /// The header is authentic, so no other node can give a usable answer.
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
+}
+
+impl VerificationError {
+    /// Returns whether the data may be valid, but needs handovers that the light client lacks.
+    pub fn is_unknown_epoch(&self) -> bool {
+        matches!(self, Self::Certificate(CertificateError::UnknownEpoch { .. }))
+    }
 }

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use interlane_merkle::verify_inclusion;
 use interlane_primitives::{
-    BlockRef, CertificateVerifier, ChainIndex, ChainRecord, FinalityProof, Genesis, Hash, Hashable, Header, Height,
-    Inclusion, NetworkId, Parameters, Registry,
+    BlockRef, ChainIndex, ChainRecord, FinalityProof, Genesis, Hash, Hashable, Header, Height, Inclusion, NetworkId,
+    Parameters, Registry, ValidatorEpochs,
 };
 use interlane_settlement::{ConfigurationError, Settlement};
 use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
@@ -48,7 +48,7 @@ pub struct FinalizedState {
 /// Checks what untrusted nodes say about one network's base layer.
 #[derive(Clone)]
 pub struct LightClient {
-    certificates: CertificateVerifier,
+    epochs: ValidatorEpochs,
     genesis: Settlement,
 }
 
@@ -56,10 +56,18 @@ impl LightClient {
     /// Creates a client that trusts `genesis` and nothing else.
     pub fn new(genesis: &Genesis) -> Result<Self, ConfigurationError> {
         let settlement = Settlement::from_genesis(genesis)?;
-        Ok(Self {
-            certificates: CertificateVerifier::new(settlement.network_id(), &genesis.validators),
-            genesis: settlement,
-        })
+        let epochs = ValidatorEpochs::new(settlement.network_id(), settlement.get_next_entry_epoch());
+        Ok(Self { epochs, genesis: settlement })
+    }
+
+    /// Makes the client share `epochs`, a table of the same network.
+    pub fn with_epochs(self, epochs: ValidatorEpochs) -> Self {
+        Self { epochs, ..self }
+    }
+
+    /// Returns the validator epochs that the client knows. Its clones share them.
+    pub fn epochs(&self) -> &ValidatorEpochs {
+        &self.epochs
     }
 
     /// Returns the network's id.
@@ -87,9 +95,27 @@ impl LightClient {
         }
     }
 
-    /// Checks that the header with `hash` is in the log. That alone does not make it final: a reorg can drop it.
+    /// Checks that the validators of some epoch have certified `hash`. Whoever has the header calls [`Self::verify_header`].
     pub fn verify_certificate(&self, hash: Hash, certificate: &[u8]) -> Result<(), VerificationError> {
-        Ok(self.certificates.verify(hash, certificate)?)
+        Ok(self.epochs.verify_certificate(hash, certificate).map(drop)?)
+    }
+
+    /// Checks that `header` is in the log, and learns the next epoch if it ends one. That alone does not make the header
+    /// final: a reorg can drop it.
+    pub fn verify_header(&self, header: &Header, certificate: &[u8]) -> Result<(), VerificationError> {
+        Ok(self.epochs.verify_header(header, certificate)?)
+    }
+
+    /// Keeps retired validators from passing off `header` as newer than the handover that ended the epoch of `certified`.
+    fn check_retirement(&self, header: &Header, certified: &Header) -> Result<(), VerificationError> {
+        let epoch = self.epochs.find_epoch(certified.log_index).number;
+        let is_later = |last: &Header| header.height > last.log_index || header.timestamp_ms > last.timestamp_ms;
+        match self.epochs.list_handovers(epoch + 1, 1).first() {
+            Some(handover) if is_later(&handover.header) => {
+                Err(VerificationError::RetiredValidators { epoch, height: header.height })
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Checks that the first header of `proof` is finalized. The genesis header is its own proof.
@@ -108,10 +134,9 @@ impl LightClient {
                 }
                 hash = header.compute_hash();
             }
-            if !is_finalized {
-                return Err(VerificationError::NotFinalized);
-            }
-            self.verify_certificate(hash, &proof.certificate)?;
+            let certified = descendants.last().filter(|_| is_finalized).ok_or(VerificationError::NotFinalized)?;
+            self.verify_header(certified, &proof.certificate)?;
+            self.check_retirement(first, certified)?;
             first.rules.version.check_supported()?;
         }
         Ok(FinalizedHeader { header: first.clone(), block })

@@ -42,8 +42,10 @@ pub(crate) async fn post_attestations(node: Arc<NodeContext>, queue: Arc<ReportQ
         for reports in split_reports(&reports) {
             let commitment_hashes = reports.iter().map(|report| report.commitment.compute_hash()).collect();
             let attestation = Arc::new(network.key().sign(network.network_id(), Attestation { commitment_hashes }));
-            network
-                .broadcast(node.base_client.validators(), &PostAttestation { attestation, reports: reports.to_vec() });
+            network.broadcast(
+                &node.base_client.list_recipients(),
+                &PostAttestation { attestation, reports: reports.to_vec() },
+            );
         }
         if !Arc::ptr_eq(&registry, &node.get_registry()) {
             registry = node.get_registry();

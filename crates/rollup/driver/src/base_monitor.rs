@@ -115,7 +115,7 @@ impl BaseMonitor {
     }
 
     /// Replaces the estimated lag by a measured one whenever it is large.
-    pub async fn correct_lag(&self, network: &Network, validators: &[NodeId]) {
+    pub async fn correct_lag(&self, network: &Network, client: &interlane_follower::BaseClient) {
         let mut measured_index = 0;
         loop {
             let find_suspect_head = || {
@@ -126,7 +126,7 @@ impl BaseMonitor {
                     .filter(|&index| index > measured_index && status.has_caught_up && is_suspect)
             };
             measured_index = wait_until(&self.head_changed, find_suspect_head).await;
-            let started_at = self.runtime.now();
+            let (started_at, validators) = (self.runtime.now(), &client.get_validators());
             if let Ok(Some(feed_delay)) =
                 self.runtime.timeout(MAX_UNMEASURED_LAG, self.measure_feed_delay(network, validators)).await
             {

@@ -49,7 +49,7 @@ pub(crate) async fn submit_delivery(
 /// Posts a delivery to every validator, bypassing the sequencers. It succeeds once one has taken it.
 pub(crate) async fn force_delivery(node: &NodeContext, delivery: Arc<Delivery>) -> Result<(), Refusal> {
     let request = PostDeliveries(vec![delivery]);
-    let validators = node.base_client.validators().iter();
-    let calls = validators.map(|&validator| node.network.call(validator, &request, CALL_TIMEOUT).boxed());
+    let validators = node.base_client.list_recipients().into_iter();
+    let calls = validators.map(|validator| node.network.call(validator, &request, CALL_TIMEOUT).boxed());
     select_ok(calls).await.map(drop).map_err(convert_error)
 }

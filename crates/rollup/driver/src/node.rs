@@ -80,7 +80,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     crate::server::register_handlers(&node);
     runtime.spawn(crate::base::follow_base(node.clone()));
     let context = node.context.clone();
-    runtime.spawn(async move { context.base.correct_lag(&context.network, context.base_client.validators()).await });
+    runtime.spawn(async move { context.base.correct_lag(&context.network, &context.base_client).await });
     runtime.spawn(crate::previews::follow_sequencers(node.clone()));
     runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
     runtime.spawn(crate::checkpoints::write_checkpoints(node.clone()));

@@ -100,7 +100,9 @@ fn a_forwarded_report_with_an_extra_release_does_not_block_its_signer() {
         let [correct, mut extended] = [0, 1].map(|count| create_release_report(&cluster.get_record(), count));
         extended.commitment = correct.commitment;
         for key in &cluster.keys.verifiers {
-            cluster.validators[&3].1.broadcast(cluster.client.validators(), &cluster.attest_report(key, &extended));
+            cluster.validators[&3]
+                .1
+                .broadcast(&cluster.client.list_recipients(), &cluster.attest_report(key, &extended));
         }
         // A verifier's own false releases do not block the others either.
         cluster.post_report(&cluster.keys.verifiers[0], &extended);

@@ -26,7 +26,7 @@ fn f05_repeated_misplaced_foreign_and_forged_attestations_make_no_quorum() {
         Arc::make_mut(&mut forged.attestation).signature.signer = honest.id();
         assert_refused(cluster.get_network(liar).call(validator, &forged, TIMEOUT).await, "was posted by");
         // The named signer's own connection does not make the signature valid, in a pool or in a proposal.
-        cluster.get_network(honest).broadcast(cluster.client.validators(), &forged);
+        cluster.get_network(honest).broadcast(&cluster.client.list_recipients(), &forged);
         let (genesis, id) = (Settlement::from_genesis(&cluster.keys.genesis).unwrap(), cluster.keys.id());
         let mut builder = genesis.begin_block(genesis.get_next_interval_ms(), None, &id).unwrap();
         let error = builder.add_attestation(forged.attestation).unwrap_err();
@@ -48,7 +48,7 @@ fn bad_signature_from_a_verifier_neither_counts_nor_blocks_the_others() {
         Arc::make_mut(&mut unsigned.attestation).signature.bytes[0] ^= 1;
         cluster
             .start_endpoint("verifier-0", &cluster.keys.verifiers[0])
-            .broadcast(cluster.client.validators(), &unsigned);
+            .broadcast(&cluster.client.list_recipients(), &unsigned);
         cluster.post_report(&cluster.keys.verifiers[1], &report);
 
         cluster.finalize_blocks(8).await;

@@ -43,7 +43,9 @@ pub fn flood_ledger(cluster: &Cluster) {
         rand::RngCore::fill_bytes(&mut rng, &mut input);
         sign_transaction(LEDGER, nonce, Address::ZERO, input)
     });
-    cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions.collect()));
+    cluster.validators[&0]
+        .1
+        .broadcast(&cluster.client.list_recipients(), &PostLedgerTransactions(transactions.collect()));
 }
 
 pub async fn list_forced_items(cluster: &Cluster, chain: ChainId) -> Vec<Item> {
@@ -110,7 +112,7 @@ fn f21_ledger_transactions_and_paid_items_settle_once_in_order_across_a_reorg() 
         ]);
         assert_refused(cluster.call(0, &request).await, "not a validator");
         let post_transactions =
-            |cluster: &Cluster| cluster.validators[&0].1.broadcast(cluster.client.validators(), &request);
+            |cluster: &Cluster| cluster.validators[&0].1.broadcast(&cluster.client.list_recipients(), &request);
         post_transactions(&cluster);
         cluster.wait_until(|view| view.get_record(ROLLUP_INDEX).unwrap().input.number == 1).await;
         post_transactions(&cluster);
@@ -206,7 +208,7 @@ fn flood_from_one_validator_does_not_delay_the_transactions_of_another() {
         let transaction = sign_transaction(LEDGER, 0, Address::ZERO, Vec::new());
         cluster.validators[&1]
             .1
-            .broadcast(cluster.client.validators(), &PostLedgerTransactions(vec![transaction.clone()]));
+            .broadcast(&cluster.client.list_recipients(), &PostLedgerTransactions(vec![transaction.clone()]));
 
         cluster.finalize_blocks(2).await;
         let items = list_forced_items(&cluster, LEDGER).await;
@@ -221,7 +223,7 @@ fn force_transaction(chain: ChainId, nonce: u64, byte_count: usize) -> Bytes {
 }
 
 fn post_transactions(cluster: &Cluster, transactions: Vec<Bytes>) {
-    cluster.validators[&0].1.broadcast(cluster.client.validators(), &PostLedgerTransactions(transactions));
+    cluster.validators[&0].1.broadcast(&cluster.client.list_recipients(), &PostLedgerTransactions(transactions));
 }
 
 #[test]
@@ -399,7 +401,7 @@ fn paid_items_wait_for_their_gas_window_and_each_origin_has_a_share_of_it() {
 
         let transaction = force_transaction(ROLLUP, 0, 0);
         let request = PostLedgerTransactions(vec![transaction.clone()]);
-        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+        cluster.validators[&1].1.broadcast(&cluster.client.list_recipients(), &request);
         cluster.commit_root(Hash::ZERO).await;
         cluster.finalize_blocks(5).await;
         assert!(list_forced_items(&cluster, LEDGER).await.contains(&Item::Transaction(transaction)));
@@ -449,12 +451,12 @@ fn call_whose_nonce_went_through_another_validator_forces_no_item() {
                 post_transactions(&cluster, vec![first]);
                 cluster.simulation.sleep(Duration::from_millis(delay_ms)).await;
                 let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
-                cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+                cluster.validators[&1].1.broadcast(&cluster.client.list_recipients(), &request);
                 cluster.finalize_blocks(120).await;
                 assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), expected, "delay_ms {delay_ms}");
 
                 // A node that still sends the call has seen the ledger skip the first transaction.
-                cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+                cluster.validators[&1].1.broadcast(&cluster.client.list_recipients(), &request);
                 cluster.finalize_blocks(5).await;
                 assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), expected + 1);
             });
@@ -468,7 +470,7 @@ fn simultaneous_calls_with_one_nonce_force_one_item() {
         let mut cluster = Cluster::start(simulation).await;
         post_transactions(&cluster, vec![force_transaction(ROLLUP, 0, 1)]);
         let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
-        cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+        cluster.validators[&1].1.broadcast(&cluster.client.list_recipients(), &request);
         cluster.finalize_blocks(120).await;
         assert_eq!(list_forced_items(&cluster, ROLLUP).await.len(), 1);
     });
@@ -479,13 +481,13 @@ async fn count_items_after_unseen_rival(simulation: Simulation, earlier_count: u
     let mut cluster = Cluster::start(simulation).await;
     let transfers = (1..=earlier_count).chain([0]).map(|nonce| sign_transaction(LEDGER, nonce, Address::ZERO, vec![]));
     let rival = PostLedgerTransactions(transfers.collect());
-    cluster.validators[&0].1.broadcast(&cluster.client.validators()[2..3], &rival);
+    cluster.validators[&0].1.broadcast(&cluster.client.get_validators()[2..3], &rival);
     while list_forced_items(&cluster, LEDGER).await.is_empty() {
         cluster.finalize_blocks(1).await;
     }
     cluster.finalize_blocks(delay_blocks).await;
     let request = PostLedgerTransactions(vec![force_transaction(ROLLUP, 0, 0)]);
-    cluster.validators[&1].1.broadcast(cluster.client.validators(), &request);
+    cluster.validators[&1].1.broadcast(&cluster.client.list_recipients(), &request);
     cluster.finalize_blocks(20).await;
     list_forced_items(&cluster, ROLLUP).await.len()
 }
