@@ -8,7 +8,7 @@ use interlane_follower::{BaseClient, FetchError, FinalizedState, VerificationErr
 use interlane_launcher::{create_endpoint, create_network_file};
 use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainSet};
-use interlane_rpc_types::{ChainEntry, NetworkFile};
+use interlane_rpc_types::{ChainEntry, Encoded, NetworkFile};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
 
@@ -22,7 +22,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub struct Args {
     #[command(flatten)]
     network: NetworkPath,
-    /// Update the chains, assets, node addresses and node URLs in the network file. URLs that you have set yourself are kept
+    /// Update the chains, assets, members, node addresses and node URLs in the network file. URLs that you have set yourself are kept
     #[arg(long)]
     update: bool,
 }
@@ -36,7 +36,10 @@ pub struct Validators {
 impl Validators {
     pub fn new(file: &NetworkFile) -> anyhow::Result<Self> {
         let network = create_endpoint(&Runtime::without_storage(), file, None);
-        Ok(Self { client: BaseClient::new(&network, &file.genesis)?, network })
+        let client = BaseClient::new(&network, &file.genesis)?;
+        let add_handover = |handover: &Encoded<_>| client.handovers().add_handover(&handover.0);
+        file.handovers.iter().try_for_each(add_handover).context("invalid handover in the network file")?;
+        Ok(Self { client, network })
     }
 
     /// Returns the newest finalized header and registry, verified from the genesis.
@@ -62,18 +65,23 @@ pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> R
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
-    let registry = Validators::new(&file)?.fetch_state().await?.registry;
+    let validators = Validators::new(&file)?;
+    let registry = validators.fetch_state().await?.registry;
     if args.update {
-        let NetworkFile { mut base, mut rollups, assets, peers, .. } = create_network_file(&file.genesis, &registry);
+        let NetworkFile { mut base, mut rollups, assets, peers, members, .. } =
+            create_network_file(&file.genesis, &registry);
         for chain in std::iter::once(&mut base).chain(&mut rollups) {
             keep_custom_urls(chain, &file);
         }
         let (rollup_count, asset_count) = (rollups.len(), assets.len());
-        NetworkFile { base, rollups, assets, peers, ..file }.write(&args.network.path)?;
+        let handovers = validators.client.handovers().epochs().list_handovers(0, usize::MAX);
+        let handovers = handovers.into_iter().map(Encoded).collect();
+        NetworkFile { base, rollups, assets, peers, members, handovers, ..file }.write(&args.network.path)?;
         println!("{} now lists {rollup_count} rollups and {asset_count} assets.", args.network.path.display());
     } else {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
         crate::output::print_diagnostic(crate::change::activation::describe_rules(&registry));
+        crate::change::membership::describe_pending_members(&registry).for_each(print_diagnostic);
     }
     Ok(())
 }

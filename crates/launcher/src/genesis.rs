@@ -134,6 +134,8 @@ pub fn create_network_file(genesis: &Genesis, registry: &Registry) -> NetworkFil
         explorer_url: None,
         peers: (registry.addresses != genesis.registry.addresses)
             .then(|| PeerAddresses { change_count: registry.change_count, addresses: registry.addresses.clone() }),
+        members: Some(registry.into()).filter(|members| *members != (&genesis.registry).into()),
+        handovers: Vec::new(),
         genesis: genesis.clone(),
     }
 }

@@ -26,6 +26,7 @@ import {
   type Status,
 } from "./status.js";
 import { escapeText, parseAddress, parseHash } from "./text.js";
+import { getValidatorEpochs } from "./validator-epochs.js";
 
 const MAX_REMEMBERED_STATUSES = 10_000;
 const OUTCOME_HOLD_MS = 8000;
@@ -76,7 +77,7 @@ export class InterlaneClient {
     readonly network: NetworkFile,
     readonly options: ClientOptions = {},
   ) {
-    this.lightClient = new LightClient(network.genesis);
+    this.lightClient = new LightClient(network.genesis, getValidatorEpochs(network));
     this.#finalityWaitMs = getFinalityWaitMs(network.genesis);
     this.#assets = network.genesis.registry.assets;
   }

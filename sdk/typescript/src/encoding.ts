@@ -28,7 +28,7 @@ const EXTENSION_FLAG = 0x80;
  * Adds the optional trailing field `name` to a layout. The bit `flagMask` of the byte at `flagOffset` flags the field, so
  * values without it keep their encoding.
  */
-function defineExtended<T extends object, K extends string, E>(
+export function defineExtended<T extends object, K extends string, E>(
   fields: P.CoderType<T>,
   flagOffset: number,
   name: K,
@@ -102,11 +102,23 @@ const headerRules = struct({
 export const headerCoder = defineWithRules(headerFields, headerRules);
 export const finalityProofCoder = struct({ headers: defineList(headerCoder), certificate: bytes });
 export const finalityPrefixCoder = struct({ finality: finalityProofCoder, rest: P.bytes(null) });
-export const certificateCoder = struct({
+const certificateFields = struct({
   view: u64,
   parentView: u64,
   signatures: defineList(struct({ index: u16, signature: defineHex(64) })),
 });
+// The last byte of `view` flags a validator epoch other than 0.
+export const certificateCoder = defineExtended(certificateFields, 7, "epoch", u64);
+export const consensusParametersCoder = struct({ termLength: u32, roundTripMs: u32 });
+/** The `addedFields` of the last header of a validator epoch. */
+export const nextEpochCoder = struct({
+  number: u64,
+  firstLogIndex: u64,
+  validators: defineList(hash),
+  parameters: consensusParametersCoder,
+  laterFields: P.bytes(null),
+});
+export const handoverCoder = struct({ header: headerCoder, certificate: bytes });
 
 export const chainRecordCoder = struct({
   input: cursor,
@@ -229,6 +241,7 @@ export type ChainProof = P.UnwrapCoder<typeof chainProof>;
 export type ChannelProof = P.UnwrapCoder<typeof channelProofCoder>;
 export type DeliveryProof = P.UnwrapCoder<typeof deliveryProofCoder>;
 export type FinalityProof = P.UnwrapCoder<typeof finalityProofCoder>;
+export type Header = P.UnwrapCoder<typeof headerCoder>;
 export type IndexProof = P.UnwrapCoder<typeof indexProof>;
 export type Message = P.UnwrapCoder<typeof messageCoder>;
 export type QueueHead = P.UnwrapCoder<typeof queueHead>;

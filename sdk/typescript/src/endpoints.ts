@@ -2,11 +2,12 @@
 
 import { RpcRequestError, type Hash } from "viem";
 import { Endpoint } from "./endpoint.js";
-import { EndpointError } from "./errors.js";
+import { EndpointError, UnknownEpochError } from "./errors.js";
 import { computeNetworkId } from "./genesis.js";
 import type { ChainEntry, NetworkFile } from "./network.js";
 import { runWithSignal, sleep } from "./polling.js";
 import { escapeText } from "./text.js";
+import { getValidatorEpochs } from "./validator-epochs.js";
 
 const DEFAULT_REQUEST_TIMEOUT_MS = 5000;
 /** Latencies are also ranked in steps of this, so that equally fast endpoints keep the order of `network.json`. */
@@ -201,10 +202,11 @@ export class Endpoints {
     const repeatCall = async (endpoint: Endpoint) => {
       for (let delayMs = MIN_REPEAT_DELAY_MS; !signal.aborted; delayMs = Math.min(2 * delayMs, holdMs)) {
         const startMs = performance.now();
-        const sendCall = (callSignal: AbortSignal) => endpoint.request(method, params, callSignal);
-        const value = await runWithSignal(signal, sendCall, holdMs + this.requestTimeoutMs)
-          .then(verify)
-          .catch(() => null);
+        const sendCall = (callSignal: AbortSignal) => {
+          const request = (name: string, parameters?: unknown) => endpoint.request(name, parameters, callSignal);
+          return this.#followHandovers(request, () => request(method, params).then(verify));
+        };
+        const value = await runWithSignal(signal, sendCall, holdMs + this.requestTimeoutMs).catch(() => null);
         if (value) return value;
         await sleep(startMs + delayMs - performance.now(), signal);
       }
@@ -218,6 +220,21 @@ export class Endpoints {
     return this.#rankEndpoints()
       .slice(0, 2)
       .map((endpoint) => endpoint.watchMessage(id, onUpdate));
+  }
+
+  /** Runs `fetchReply`. If a proof needs later handovers, it fetches those with `request`, and runs it again. */
+  async #followHandovers<T>(request: Connection["request"], fetchReply: () => Promise<T>): Promise<T> {
+    try {
+      return await fetchReply();
+    } catch (error) {
+      if (!(error instanceof UnknownEpochError)) throw error;
+      const epochs = getValidatorEpochs(this.network);
+      for (let knownCount = 0; knownCount < epochs.count && epochs.count <= error.epoch;) {
+        knownCount = epochs.count;
+        for (const handover of await request("interlane_getHandovers", [knownCount])) epochs.addHandover(handover);
+      }
+      return fetchReply();
+    }
   }
 
   #rankEndpoints(): Endpoint[] {
@@ -245,10 +262,11 @@ export class Endpoints {
       });
     };
     try {
-      const reply = await fetchReply({
+      const connection: Connection = {
         request: (method, params = []) => runTimed((signal) => endpoint.request(method, params, signal)),
         checkIdentity: () => runTimed((signal) => endpoint.checkIdentity(signal)),
-      });
+      };
+      const reply = await this.#followHandovers(connection.request, () => fetchReply(connection));
       if (holdMs === 0) endpoint.recordLatency(latencyMs);
       return reply;
     } catch (cause) {

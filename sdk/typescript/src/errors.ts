@@ -7,6 +7,17 @@ export class VerificationError extends Error {
   override name = "VerificationError";
 }
 
+/** A proof is signed by validators whose handover the light client lacks. */
+export class UnknownEpochError extends VerificationError {
+  override name = "UnknownEpochError";
+
+  constructor(readonly epoch: bigint) {
+    super(
+      `the proof is of validator epoch ${epoch}; pass the results of interlane_getHandovers to epochs.addHandover first`,
+    );
+  }
+}
+
 /** A chain's endpoints failed or disagree. `errors` has the cause for each. */
 export class EndpointError extends AggregateError {
   override name = "EndpointError";

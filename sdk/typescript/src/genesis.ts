@@ -4,6 +4,8 @@ import * as P from "micro-packed";
 import type { Hash } from "viem";
 import {
   address,
+  consensusParametersCoder,
+  defineExtended,
   defineLimits,
   defineList,
   defineWithRules,
@@ -47,6 +49,11 @@ const feeParameters = struct({
   logByteGas: integer,
   relayerSharePercent: integer,
 });
+const nodeGroup = P.apply(P.mappedTag(u8, { validators: [0, struct({})], storage: [1, u16] }), {
+  encode: (group) => (group.TAG === "storage" ? { storage: group.data } : group.TAG),
+  decode: (group: "validators" | { storage: number }) =>
+    group === "validators" ? { TAG: group, data: {} } : { TAG: "storage" as const, data: group.storage },
+});
 const operation = P.mappedTag(u8, {
   setAddress: [0, struct({ node: hash, address: text })],
   addChain: [1, chainSpec],
@@ -59,6 +66,10 @@ const operation = P.mappedTag(u8, {
   freezeChain: [8, integer],
   resumeChain: [9, integer],
   setFees: [10, struct({ chain: P.optional(P.bool, integer), parameters: feeParameters })],
+  setValidators: [11, struct({ validators: nodeIds, parameters: consensusParametersCoder, isImmediate: P.bool })],
+  setStorageGroup: [12, struct({ index: u16, members: nodeIds, isImmediate: P.bool })],
+  cancelMembers: [13, nodeGroup],
+  setGovernors: [14, struct({ governors: nodeIds, threshold: u16 })],
 });
 
 const registryFields = struct({
@@ -74,12 +85,28 @@ const registryFields = struct({
   // Empty in a genesis, so it is never read from JSON.
   scheduled: defineList(struct({ height: integer, operation })),
 });
-const rulesSchedule = struct({
+const rulesFields = struct({
   activations: defineList(activation),
   pending: P.optional(P.bool, struct({ sequence: integer, activation, supporters: nodeIds })),
   freezes: defineList(struct({ chain: integer, height: integer })),
   feeChanges: defineList(struct({ height: integer, chain: P.optional(P.bool, integer), parameters: feeParameters })),
 });
+const pendingMembers = struct({
+  group: nodeGroup,
+  members: nodeIds,
+  parameters: P.optional(P.bool, consensusParametersCoder),
+  sequence: integer,
+  dueHeight: integer,
+});
+const membership = struct({
+  epoch: integer,
+  firstLogIndex: integer,
+  parameters: consensusParametersCoder,
+  pending: defineList(pendingMembers),
+  formerStorageGroups: defineList(struct({ index: u16, members: nodeIds, maxExpiryHeight: integer })),
+});
+// The last byte of the number of activations flags the membership.
+const rulesSchedule = defineExtended(rulesFields, 3, "membership", membership);
 export const registryCoder = defineWithRules(registryFields, rulesSchedule);
 export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });
 

@@ -16,6 +16,7 @@ export {
   PaymentUnresolvedError,
   TimeoutError,
   TransactionRevertedError,
+  UnknownEpochError,
   VerificationError,
   UnderpricedError,
 } from "./errors.js";
@@ -25,3 +26,4 @@ export type { Payment } from "./payment.js";
 export type { WaitOptions } from "./polling.js";
 export type { FinalStatus, MessageStatus, MessageStep, Status } from "./status.js";
 export { createTransport } from "./transport.js";
+export { ValidatorEpochs } from "./validator-epochs.js";

@@ -1,25 +1,14 @@
 /** Checks nodes' answers against the genesis. Nothing here performs I/O. */
 
 import type { CoderType } from "micro-packed";
-import {
-  concat,
-  hexToBigInt,
-  hexToBytes,
-  numberToHex,
-  sha256,
-  slice,
-  stringToBytes,
-  type Address,
-  type Hash,
-  type Hex,
-} from "viem";
-import { verifySignature } from "./ed25519.js";
+import { concat, hexToBigInt, numberToHex, sha256, slice, type Address, type Hash, type Hex } from "viem";
 import * as encoding from "./encoding.js";
 import { decodeProof, hashInDomain } from "./encoding.js";
 import { checkCondition, checkEqual } from "./errors.js";
-import { computeNetworkId, registryCoder, registryProofCoder } from "./genesis.js";
+import { registryCoder, registryProofCoder } from "./genesis.js";
 import { verifyIndexProof, verifyRange, verifyStateProof } from "./merkle.js";
 import type { Genesis } from "./network.js";
+import { ValidatorEpochs } from "./validator-epochs.js";
 
 /** Identifies a message that its source has finalized. */
 export interface SentMessage {
@@ -34,10 +23,6 @@ export type Outcome = { status: "executed" } | { status: "reverted" | "expired";
 
 const ACCOUNT_KEY_KIND = "0x01";
 const TOKEN_BALANCE_KEY_KIND = "0x04";
-
-function encodeLeb128(value: bigint): number[] {
-  return value < 0x80n ? [Number(value)] : [Number(value & 0x7fn) | 0x80, ...encodeLeb128(value >> 7n)];
-}
 
 function deriveBalanceKey(assetIndex: number, holder: Address): Hash {
   if (assetIndex === 0) return concat([slice(sha256(concat([ACCOUNT_KEY_KIND, holder])), 0, 31), ACCOUNT_KEY_KIND]);
@@ -57,15 +42,16 @@ function checkRulesVersion(version = 1): void {
 /** Each public method takes the result of one `interlane_` proof method, and throws a `VerificationError` if it is false. */
 export class LightClient {
   readonly networkId: Hash;
-  readonly #validators: Hash[];
+  /** The known validator sets. A proof of a later one throws an `UnknownEpochError`. */
+  readonly epochs: ValidatorEpochs;
   readonly #newestBlockNumbers = new Map<number, bigint>();
   /** The highest difference between a verified header's timestamp and `performance.now()`. */
   #clockOffsetMs = -Infinity;
 
-  constructor(genesis: Genesis) {
+  constructor(genesis: Genesis, epochs?: ValidatorEpochs) {
     checkEqual("protocol version", encoding.PROTOCOL_VERSION, genesis.protocolVersion);
-    this.networkId = computeNetworkId(genesis);
-    this.#validators = [...new Set(genesis.validators.map((id) => id.toLowerCase() as Hash))].sort();
+    this.epochs = epochs ?? new ValidatorEpochs(genesis);
+    this.networkId = this.epochs.networkId;
   }
 
   /** Returns the highest block of `chainId` that any proof so far has shown to be final. */
@@ -164,25 +150,6 @@ export class LightClient {
     }
   }
 
-  #verifyCertificate(headerHash: Hash, certificate: Hex): void {
-    const { view, parentView, signatures } = decodeProof(encoding.certificateCoder, certificate);
-    const quorum = this.#validators.length - Math.floor((this.#validators.length - 1) / 3);
-    checkCondition(
-      signatures.length >= quorum,
-      `the certificate has ${signatures.length} signatures, expected ${quorum}`,
-    );
-    const namespace = [...hexToBytes(this.networkId), ...stringToBytes("_FINALIZE")];
-    const round = [0n, view, parentView].flatMap(encodeLeb128);
-    const vote = Uint8Array.of(namespace.length, ...namespace, ...round, ...hexToBytes(headerHash));
-    let previousIndex = -1;
-    for (const { index, signature } of signatures) {
-      checkCondition(previousIndex < index && index < this.#validators.length, `invalid signer index ${index}`);
-      const isValid = verifySignature(hexToBytes(signature), vote, hexToBytes(this.#validators[index]));
-      checkCondition(isValid, `invalid signature of validator ${this.#validators[index]}`);
-      previousIndex = index;
-    }
-  }
-
   /** A certificate alone is not enough, because a header that a reorg dropped has one too. */
   #verifyFinality({ headers, certificate }: encoding.FinalityProof) {
     const hashes = headers.map((header) => hashInDomain("header", encoding.headerCoder.encode(header)));
@@ -193,7 +160,11 @@ export class LightClient {
       isFinalized ||= header.finalized.hash === hashes[index];
     }
     checkCondition(isFinalized, "no header of the proof names the block as finalized");
-    this.#verifyCertificate(hashes[hashes.length - 1], certificate);
+    const handover = this.epochs.verifyHeader(headers[headers.length - 1], certificate);
+    checkCondition(
+      !handover || (headers[0].height <= handover.logIndex && headers[0].timestampMs <= handover.timestampMs),
+      `header ${headers[0].height} is later than the end of the validator epoch that certified it`,
+    );
     checkRulesVersion(headers[0].rules?.version);
     this.#clockOffsetMs = Math.max(this.#clockOffsetMs, Number(headers[0].timestampMs) - performance.now());
     return { header: headers[0], hash: hashes[0] };

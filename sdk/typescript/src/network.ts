@@ -25,6 +25,8 @@ export interface NetworkFile {
   assets: { symbol: string; decimals: number; address: Address }[];
   /** Only on a devnet. */
   accounts?: { address: Address; privateKey: Hex }[];
+  /** Every change of the validators until the file was written. Clients verify them, and fetch later ones. */
+  handovers?: Hex[];
   genesis: Genesis;
 }
 

@@ -21,6 +21,7 @@ import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile
 import { TransactionOutbox } from "./outbox.js";
 import { decodeTransaction } from "./payment.js";
 import { getTimeoutMs, pollUntilFound } from "./polling.js";
+import { getValidatorEpochs } from "./validator-epochs.js";
 
 const METHOD_NOT_SUPPORTED_CODE = -32004;
 /** With any salt, this stays below a transaction's limit of 16,777,216. */
@@ -54,10 +55,14 @@ async function sendRawTransaction(endpoints: Endpoints, raw: Hex): Promise<Hash>
   throw createRpcError(endpoints, "eth_sendRawTransaction", code, message, transaction.hash);
 }
 
+function createLightClient({ network }: Endpoints): LightClient {
+  return new LightClient(network.genesis, getValidatorEpochs(network));
+}
+
 function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionReceipt | null> {
   const checkProof = async (receipt: RpcTransactionReceipt | null) => {
     if (receipt === null) return;
-    const lightClient = new LightClient(endpoints.network.genesis);
+    const lightClient = createLightClient(endpoints);
     const verify = (proof: Hex) => lightClient.verifyTransaction(proof, endpoints.entry.chainId, hash);
     const [proved] = await endpoints.fetchVerified("interlane_getTransactionProof", [hash], verify);
     const formatLogs = (logs: { address: Hex; topics: Hex[]; data: Hex }[]) =>
@@ -68,7 +73,7 @@ function fetchReceipt(endpoints: Endpoints, hash: Hash): Promise<RpcTransactionR
   const isNonceUnused = async () => {
     const transaction = await new TransactionOutbox(endpoints).findTransaction(hash);
     if (!transaction) return false;
-    const [{ sender, nonce }, lightClient] = [transaction, new LightClient(endpoints.network.genesis)];
+    const [{ sender, nonce }, lightClient] = [transaction, createLightClient(endpoints)];
     const verify = (proof: Hex) => lightClient.verifyAccount(proof, endpoints.entry.chainId, sender);
     const accounts = await endpoints.fetchVerified("interlane_getBalanceProof", [sender, zeroAddress], verify, 2);
     return accounts.every((account) => account.nonce <= nonce);

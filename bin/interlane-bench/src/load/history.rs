@@ -150,7 +150,18 @@ async fn fetch_verified_delivery(
         (delivery.queue(), delivery.start, delivery.entries.len()) == (queue, nonce, 1),
         "the proof is not of entry {nonce} of the {queue}"
     );
-    let header = light_client.verify_finality(&finality)?;
+    let header = match light_client.verify_finality(&finality) {
+        Err(error) if error.is_unknown_epoch() => {
+            let first_epoch = light_client.epochs().get_newest().number + 1;
+            for Encoded(handover) in
+                source.call(|client| async move { client.get_handovers(first_epoch).await }).await?
+            {
+                light_client.epochs().add_handover(&handover)?;
+            }
+            light_client.verify_finality(&finality)?
+        }
+        result => result?,
+    };
     let proven = ProvenDelivery::new(light_client.network_id(), Arc::new(delivery))?;
     proven.check_header(header.block().hash, header.header().chains_root)?;
     Ok(proven.delivery().clone())

@@ -3,6 +3,7 @@
 pub mod activation;
 mod fees;
 mod issuance;
+pub mod membership;
 mod operation;
 
 use std::{
@@ -17,11 +18,11 @@ use interlane_follower::{FinalizedState, VerificationError};
 use interlane_launcher::{files, keys};
 use interlane_network::NetworkError;
 use interlane_primitives::{
-    ApprovedChange, Block, Genesis, Hash, Hashable, Height, Registry, RegistryChange, RegistryOperation,
+    ApprovedChange, Block, Hash, Hashable, Height, NodeId, Registry, RegistryChange, RegistryOperation,
     get_fault_tolerance,
 };
-use interlane_rpc_types::NetworkFile;
-use interlane_settlement::{preview_change, verify_approval};
+use interlane_rpc_types::{MemberKeys, NetworkFile};
+use interlane_settlement::{Cosigners, preview_change, verify_approval};
 use interlane_wire::base::{ChainFilter, GetBlocks, PostChange};
 
 use crate::output::print_text;
@@ -50,7 +51,7 @@ enum Action {
     Draft(Box<operation::Operation>),
     /// Print the change and add a signature. Needs no connection
     Sign {
-        /// A governor's key. A validator's if the network has no governors, or for a frozen rollup's new verifiers
+        /// A governor's key. A validator's or an added key, where the change needs it or the network has no governors
         #[arg(long, value_name = "FILE")]
         key: PathBuf,
     },
@@ -62,7 +63,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let network_file = NetworkFile::read(&args.network)?;
     match args.action {
         Action::Draft(operation) => draft_operation(&network_file, &args.file, *operation).await,
-        Action::Sign { key } => sign_change(&network_file.genesis, &args.file, &key),
+        Action::Sign { key } => sign_change(&network_file, &args.file, &key),
         Action::Submit => submit_change(&network_file, files::read_json(&args.file)?).await,
     }
 }
@@ -103,26 +104,48 @@ async fn draft_operation(
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
 }
 
-fn sign_change(genesis: &Genesis, path: &Path, key_path: &Path) -> anyhow::Result<()> {
+/// Returns the registry of the genesis, with the members that `file` names.
+fn create_offline_registry(file: &NetworkFile) -> anyhow::Result<Registry> {
+    let mut registry = file.genesis.registry.clone();
+    if let Some(MemberKeys { validators, storage_groups, governors, governor_threshold }) = file.members.clone() {
+        registry.chains.first_mut().context("the genesis has no ledger")?.verifiers = validators;
+        registry = Registry { storage_groups, governors, governor_threshold, ..registry };
+    }
+    Ok(registry)
+}
+
+fn sign_change(network_file: &NetworkFile, path: &Path, key_path: &Path) -> anyhow::Result<()> {
     let (mut approved, key): (ApprovedChange, _) = (files::read_json(path)?, keys::read_key(key_path)?);
-    let (approvers, threshold) = genesis.registry.get_approvers();
-    let role = if genesis.registry.governors.is_empty() { "validator" } else { "governor" };
+    let registry = create_offline_registry(network_file)?;
+    let ((approvers, threshold), validators) = (registry.get_approvers(), registry.validators());
+    let cosigners = Cosigners::new(&registry, &approved.change);
+    // The file does not say which rollups are frozen.
     let sets_verifiers = |operation| matches!(operation, &RegistryOperation::SetVerifiers { .. });
-    let is_cosigner =
-        genesis.registry.validators().contains(&key.id()) && approved.change.operations.iter().any(sets_verifiers);
-    ensure!(is_cosigner || approvers.contains(&key.id()), "{} is not a {role} of this network", key.id());
+    let is_cosigner = cosigners.contains(&registry, key.id())
+        || (validators.contains(&key.id()) && approved.change.operations.iter().any(sets_verifiers));
+    ensure!(
+        is_cosigner || approvers.contains(&key.id()),
+        "{} is not a {} of this network, and the change needs no signature of it; if the members have changed, run \
+         `interlane registry --update`",
+        key.id(),
+        if registry.governors.is_empty() { "validator" } else { "governor" }
+    );
     approved.signatures.retain(|signature| signature.signer != key.id());
-    approved.signatures.push(key.sign_hash(genesis.compute_network_id(), approved.change.compute_hash()));
+    approved.signatures.push(key.sign_hash(network_file.genesis.compute_network_id(), approved.change.compute_hash()));
     files::write_json(path, &approved)?;
     print_text(&escape_json(&serde_json::to_string_pretty(&approved.change)?))?;
-    let approver_count = approved.signatures.iter().filter(|signature| approvers.contains(&signature.signer)).count();
-    println!("Signed: {approver_count} of {threshold} required signatures.");
-    if approved.signatures.len() > approver_count {
-        let expected = get_fault_tolerance(genesis.validators.len()) + 1;
-        println!(
-            "Validators: {} of the {expected} that a frozen rollup needs.",
-            approved.signatures.len() - approver_count
-        );
+
+    let has_signed = |key: &&NodeId| approved.signatures.iter().any(|signature| signature.signer == **key);
+    println!("Signed: {} of {threshold} required signatures.", approvers.iter().filter(has_signed).count());
+    let validator_count = validators.iter().filter(has_signed).count();
+    if cosigners.validator_count > 0 {
+        println!("Validators: {validator_count} of the {} that the change needs.", cosigners.validator_count);
+    } else if validator_count > 0 && !registry.governors.is_empty() {
+        let expected = get_fault_tolerance(validators.len()) + 1;
+        println!("Validators: {validator_count} of the {expected} that a frozen rollup needs.");
+    }
+    for key in cosigners.new_keys.iter().filter(|key| !has_signed(key)) {
+        println!("The added key {key} must sign too.");
     }
     Ok(())
 }
@@ -143,7 +166,7 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
     validators.network.learn_addresses(u64::MAX, &validators.network.get_addresses());
     let request = PostChange(approved);
     let results =
-        join_all(genesis.validators.iter().map(|&peer| validators.network.call(peer, &request, CALL_TIMEOUT))).await;
+        join_all(registry.validators().iter().map(|&peer| validators.network.call(peer, &request, CALL_TIMEOUT))).await;
     // A refusal names the cause, so prefer it to the error of a validator that is down.
     let result = results
         .into_iter()
@@ -180,6 +203,9 @@ async fn submit_change(network_file: &NetworkFile, approved: ApprovedChange) -> 
                  `interlane registry` no longer lists the new ones as scheduled."
             );
         }
+    }
+    for description in membership::describe_pending_members(&block.registry) {
+        println!("{description} `interlane registry` lists it while it is pending.");
     }
     if block.registry.rules.pending.is_some() {
         println!("{} `interlane registry` shows its progress.", activation::describe_rules(&block.registry));

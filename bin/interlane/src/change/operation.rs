@@ -12,6 +12,7 @@ use interlane_primitives::{
 
 use super::activation::ActivationArgs;
 use super::fees::FeeArgs;
+use super::membership::MembershipOperation;
 use crate::output::print_diagnostic;
 
 const BATCHER_COUNT: usize = 3;
@@ -19,8 +20,8 @@ const BATCHER_COUNT: usize = 3;
 /// A public key, followed by `@host:port` if the registry does not have the node at that address.
 #[derive(Clone)]
 pub struct NodeArgument {
-    id: NodeId,
-    address: Option<String>,
+    pub(super) id: NodeId,
+    pub(super) address: Option<String>,
 }
 
 impl FromStr for NodeArgument {
@@ -136,6 +137,8 @@ pub enum Operation {
     SetFees(FeeArgs),
     /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
     ActivateRules(ActivationArgs),
+    #[command(flatten)]
+    Membership(MembershipOperation),
 }
 
 #[derive(clap::Args)]
@@ -171,14 +174,14 @@ impl RollupList {
 pub struct Replacement {
     /// The key to retire
     #[arg(long, value_name = "KEY")]
-    old: NodeArgument,
+    pub(super) old: NodeArgument,
     /// The key that takes over
     #[arg(long, value_name = "KEY[@HOST:PORT]")]
-    new: NodeArgument,
+    pub(super) new: NodeArgument,
 }
 
 /// Returns the ids of `nodes`, and appends an operation for each address among them.
-fn register_nodes(operations: &mut Vec<RegistryOperation>, nodes: &[NodeArgument]) -> Vec<NodeId> {
+pub(super) fn register_nodes(operations: &mut Vec<RegistryOperation>, nodes: &[NodeArgument]) -> Vec<NodeId> {
     let set_address =
         |node: &NodeArgument| Some(RegistryOperation::SetAddress { node: node.id, address: node.address.clone()? });
     operations.extend(nodes.iter().filter_map(set_address));
@@ -335,6 +338,7 @@ impl Operation {
                 let new = register_nodes(operations, &[new])[0];
                 operations.push(RegistryOperation::ReplaceSequencer { old: old.id, new });
             }
+            Self::Membership(operation) => operation.append_to(operations, registry)?,
             Self::SetFees(args) => args.append_to(operations, registry)?,
             Self::ActivateRules(args) => {
                 operations.retain(|operation| !matches!(operation, RegistryOperation::ActivateRules(_)));

@@ -8,7 +8,7 @@ use alloy_primitives::U128;
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_execution::abi::IERC20;
 use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, ChainId, Hash, Parameters, Registry};
-use interlane_rpc_types::{InterlaneApiClient, NetworkFile};
+use interlane_rpc_types::{Encoded, InterlaneApiClient, NetworkFile};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
@@ -65,6 +65,8 @@ impl Client {
     /// Creates a client with `options`.
     pub fn with_options(network: NetworkFile, options: ClientOptions) -> Result<Self, ClientError> {
         let verifier = Arc::new(Verifier::new(&network.genesis).map_err(ClientError::Genesis)?);
+        let add_handover = |handover: &Encoded<_>| verifier.epochs().add_handover(&handover.0);
+        network.handovers.iter().try_for_each(add_handover).map_err(ClientError::Handover)?;
         let chains = network.iter_chains().filter(|chain| !chain.rpc_urls.is_empty());
         let endpoints = chains.map(|chain| (chain.chain_id, Endpoints::new(&chain.rpc_urls, &verifier))).collect();
         Ok(Self {
@@ -75,6 +77,11 @@ impl Client {
             submissions: Mutex::default(),
             endpoints,
         })
+    }
+
+    /// Returns the verifier of the client's answers, which knows the handovers that the client has fetched.
+    pub fn verifier(&self) -> &Arc<Verifier> {
+        &self.verifier
     }
 
     /// Returns the network file.

@@ -19,6 +19,8 @@ use crate::{InvalidAnswer, Rival, SignedTransaction};
 pub enum ClientError {
     #[error("invalid genesis: {0}")]
     Genesis(ConfigurationError),
+    #[error("invalid handover in the network file: {0}")]
+    Handover(interlane_primitives::CertificateError),
     #[error("the network file lists no RPC URL for chain {0}; if the chain is new, run `interlane registry --update`")]
     NoEndpoints(ChainId),
     #[error(transparent)]

@@ -31,6 +31,7 @@ mod cancellation;
 mod client;
 mod endpoints;
 mod error;
+mod handovers;
 mod messages;
 mod nonces;
 mod outcome;

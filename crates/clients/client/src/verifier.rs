@@ -11,7 +11,7 @@ use interlane_merkle::{ProofError, verify_inclusion, verify_state_proof};
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
     Address, Amount, AssetIndex, ChainId, ChannelRecord, Commitment, FinalityProof, Genesis, Hash, Hashable, Message,
-    MessageId, NetworkId, QueueEntries, QueueId, QueueKind, Registry, ReturnReason,
+    MessageId, NetworkId, QueueEntries, QueueId, QueueKind, Registry, ReturnReason, ValidatorEpochs,
 };
 use interlane_rpc_types::{
     BalanceProof, BalancesProof, ChainProof, ChannelProof, DeliveryProof, MessageStep, OutcomeProof, RegistryProof,
@@ -68,7 +68,17 @@ pub struct Verifier {
 impl Verifier {
     /// Creates the verifier of the network with `genesis`.
     pub fn new(genesis: &Genesis) -> Result<Self, ConfigurationError> {
-        Ok(Self { light_client: LightClient::new(genesis)?, newest_timestamp_ms: 0.into() })
+        LightClient::new(genesis).map(Self::from_light_client)
+    }
+
+    /// Creates a verifier that shares the validator epochs of `light_client`.
+    pub fn from_light_client(light_client: LightClient) -> Self {
+        Self { light_client, newest_timestamp_ms: 0.into() }
+    }
+
+    /// Returns the known validator epochs. A proof of a later one needs its handovers to be added first.
+    pub fn epochs(&self) -> &ValidatorEpochs {
+        self.light_client.epochs()
     }
 
     /// Returns the id of the network.

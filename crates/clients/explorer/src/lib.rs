@@ -49,7 +49,7 @@ const WEB_FILES: [(&str, &str, &str); 10] = [
 
 struct Explorer {
     client: Client,
-    verifier: Verifier,
+    verifier: Arc<Verifier>,
     overview: Mutex<Overview>,
     /// Signalled by each request for the overview.
     viewer_activity: watch::Sender<()>,
@@ -60,10 +60,11 @@ struct Explorer {
 
 /// Serves the explorer of `network` on `listener`. It returns only on an error.
 pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()> {
+    let client = Client::new(network).map_err(io::Error::other)?;
     let explorer = Arc::new(Explorer {
-        verifier: Verifier::new(&network.genesis).map_err(io::Error::other)?,
-        overview: Mutex::new(Overview::new(&network)),
-        client: Client::new(network).map_err(io::Error::other)?,
+        verifier: client.verifier().clone(),
+        overview: Mutex::new(Overview::new(client.network())),
+        client,
         viewer_activity: watch::Sender::new(()),
         searches: SearchQueue::default(),
         proved_messages: ProvedMessages::default(),

@@ -63,7 +63,7 @@ impl Node {
     ) -> std::io::Result<Self> {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
-            verifier: Verifier::new(rollup.genesis()).map_err(std::io::Error::other)?,
+            verifier: Verifier::from_light_client(rollup.base_client().light_client().clone()),
             started_at: tokio::time::Instant::now(),
             start_time_ms: runtime.get_unix_time_ms(),
             runtime,

@@ -1,7 +1,7 @@
 //! The methods of the `interlane_` namespace. Each concerns the chain of the URL that it is sent to.
 
 use alloy_primitives::Bytes;
-use interlane_primitives::{Address, ChainId, Hash, MessageId, QueueKind};
+use interlane_primitives::{Address, ChainId, Handover, Hash, MessageId, QueueKind};
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 
@@ -64,6 +64,10 @@ pub trait InterlaneApi {
     /// Proves the newest finalized registry, which includes chains and assets added after the genesis.
     #[method(name = "getRegistryProof")]
     async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>>;
+
+    /// Returns up to 64 handovers between validator sets, from the one that starts validator epoch `first_epoch`.
+    #[method(name = "getHandovers")]
+    async fn get_handovers(&self, first_epoch: u64) -> RpcResult<Vec<Encoded<Handover>>>;
 
     /// Proves up to `count` entries, from index `start`, of this chain's queue of `kind` towards `consumer`.
     #[method(name = "getDeliveryProof")]

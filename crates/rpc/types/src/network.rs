@@ -5,8 +5,10 @@ use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 
-use interlane_primitives::{Address, ChainId, Genesis, Hash, NodeId};
+use interlane_primitives::{Address, ChainId, Genesis, Handover, Hash, NodeId, Registry};
 use serde::{Deserialize, Serialize};
+
+use crate::Encoded;
 
 /// Version of the `network.json` format.
 pub const NETWORK_FILE_VERSION: u32 = 1;
@@ -43,6 +45,12 @@ pub struct NetworkFile {
     /// Absent until the registry's addresses differ from those of the genesis.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub peers: Option<PeerAddresses>,
+    /// Absent until the validators, the storage groups or the governors differ from those of the genesis.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub members: Option<MemberKeys>,
+    /// Every change of the validators until the file was written. A client verifies them, and fetches later ones.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub handovers: Vec<Encoded<Handover>>,
     /// The only part of the file that a light client trusts.
     pub genesis: Genesis,
 }
@@ -54,6 +62,27 @@ pub struct PeerAddresses {
     /// That of the registry. The addresses of any later one replace these.
     pub change_count: u64,
     pub addresses: BTreeMap<NodeId, String>,
+}
+
+/// Who could sign changes when the file was written. It only lets `interlane change sign` count signatures offline.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct MemberKeys {
+    pub validators: Vec<NodeId>,
+    pub storage_groups: Vec<Vec<NodeId>>,
+    pub governors: Vec<NodeId>,
+    pub governor_threshold: u16,
+}
+
+impl From<&Registry> for MemberKeys {
+    fn from(registry: &Registry) -> Self {
+        Self {
+            validators: registry.validators().into(),
+            storage_groups: registry.storage_groups.clone(),
+            governors: registry.governors.clone(),
+            governor_threshold: registry.governor_threshold,
+        }
+    }
 }
 
 /// The endpoints of a rollup or of the base ledger.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::client::get_unix_time;
+use crate::handovers::fetch_handovers;
 use crate::text::escape_text;
 use crate::{ClientError, EndpointUrl, InvalidAnswer, Verifier};
 
@@ -79,7 +80,17 @@ impl Endpoint {
         F: Future<Output = Result<T, ClientError>>,
     {
         let mut timer = RequestTimer { endpoint: self, start: Instant::now(), is_answered: false };
-        let result = async { request(self.connect_http()?).await }.await;
+        let result = async {
+            let rpc = self.connect_http()?;
+            match request(rpc.clone()).await {
+                Err(ClientError::InvalidAnswer(InvalidAnswer::Finality(error))) if error.is_unknown_epoch() => {
+                    fetch_handovers(&rpc, self.verifier.epochs()).await?;
+                    request(rpc).await
+                }
+                result => result,
+            }
+        };
+        let result = result.await;
         let error = match result {
             Ok(_) | Err(ClientError::Refused { .. }) => {
                 timer.is_answered = true;

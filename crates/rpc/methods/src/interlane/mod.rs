@@ -13,7 +13,7 @@ use alloy_sol_types::SolCall;
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
 use interlane_primitives::{
-    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Hash, MessageId, QueueKind, codec,
+    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Handover, Hash, MessageId, QueueKind, codec,
 };
 use interlane_rollup::HeaderAge;
 use interlane_rpc_types::{
@@ -136,6 +136,11 @@ impl InterlaneApiServer for Chain {
 
     async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>> {
         Ok(Encoded(self.prove_registry().await?))
+    }
+
+    async fn get_handovers(&self, first_epoch: u64) -> RpcResult<Vec<Encoded<Handover>>> {
+        let handovers = self.node().verifier.epochs().list_handovers(first_epoch, interlane_wire::log::MAX_HANDOVERS);
+        Ok(handovers.into_iter().map(Encoded).collect())
     }
 
     async fn get_delivery_proof(
