@@ -9,11 +9,12 @@ use commonware_cryptography::sha256::Digest;
 use commonware_cryptography::{Digested, ed25519};
 use futures::StreamExt;
 use futures::future::BoxFuture;
-use futures::stream::BoxStream;
+use futures::stream::{self, BoxStream};
 use interlane_primitives::Block;
 use interlane_runtime::Instant;
 
 use crate::adapter::Context;
+use crate::boundaries::TentativeEnd;
 use crate::certificate::Scheme;
 use crate::entry::Entry;
 
@@ -21,6 +22,8 @@ use crate::entry::Entry;
 pub type Ancestry = BoxStream<'static, Arc<Block>>;
 
 /// Builds and judges entries. The log drops either future when the view ends.
+///
+/// An entry whose header names the next validator epoch is the last that the current validators commit.
 pub trait Application: Send + Sync + 'static {
     /// Returns the entry that follows the first block of `ancestry`, once its time has come. `None` ends the view.
     fn propose(&self, ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>>;
@@ -35,6 +38,7 @@ pub(crate) struct ApplicationAdapter {
     pub application: Arc<dyn Application>,
     /// Until then the node ends its own views. Some peers may still skip them, and a split vote ends only by timeout.
     pub first_proposal_at: Instant,
+    pub end: TentativeEnd,
 }
 
 fn convert_ancestry(ancestry: impl ancestry::Ancestry<Entry>) -> Ancestry {
@@ -53,10 +57,15 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
         ancestry: impl ancestry::Ancestry<Entry>,
         (): (),
     ) -> Option<Digested<Entry>> {
-        if context.runtime().now() < self.first_proposal_at {
+        let mut ancestry = convert_ancestry(ancestry);
+        let parent = ancestry.next().await?;
+        self.end.observe_header(&parent.header);
+        if self.end.is_last_entry(&parent.header) || context.runtime().now() < self.first_proposal_at {
             return None;
         }
-        self.application.propose(convert_ancestry(ancestry)).await.map(Entry::from_block)
+        let block = self.application.propose(stream::iter([parent]).chain(ancestry).boxed()).await?;
+        self.end.observe_header(&block.header);
+        Some(Entry::from_block(block))
     }
 
     /// Proposes on a parent that this node has voted for, without waiting for its certificate. That halves the shortest
@@ -71,6 +80,16 @@ impl commonware_consensus::Application<Context> for ApplicationAdapter {
     }
 
     async fn verify(&mut self, _context: (Context, Self::Context), ancestry: impl ancestry::Ancestry<Entry>) -> bool {
-        self.application.verify(convert_ancestry(ancestry)).await
+        let mut ancestry = convert_ancestry(ancestry);
+        let (Some(block), Some(parent)) = (ancestry.next().await, ancestry.next().await) else { return false };
+        if self.end.is_last_entry(&parent.header) {
+            self.end.observe_header(&parent.header);
+            return false;
+        }
+        let is_valid = self.application.verify(stream::iter([block.clone(), parent]).chain(ancestry).boxed()).await;
+        if is_valid {
+            self.end.observe_header(&block.header);
+        }
+        is_valid
     }
 }

@@ -9,7 +9,7 @@ use commonware_cryptography::certificate::Signers;
 use commonware_cryptography::ed25519;
 use commonware_cryptography::sha256::Digest;
 use commonware_utils::Participant;
-use interlane_primitives::{Hash, LogCertificate, codec};
+use interlane_primitives::{Hash, LogCertificate, ValidatorEpochs, codec};
 
 pub(crate) type Scheme = commonware_consensus::simplex::scheme::ed25519::Scheme;
 pub(crate) type Finalization = types::Finalization<Scheme, Digest>;
@@ -32,11 +32,11 @@ pub(crate) fn encode_finalization(finalization: &Finalization) -> Bytes {
     .into()
 }
 
-/// Reverses [`encode_finalization`], without checking the signatures.
-pub(crate) fn decode_finalization(header_hash: Hash, bytes: &[u8], validator_count: usize) -> Option<Finalization> {
+/// Reverses [`encode_finalization`], without checking the signatures. Returns `None` for an unknown epoch too.
+pub(crate) fn decode_finalization(header_hash: Hash, bytes: &[u8], epochs: &ValidatorEpochs) -> Option<Finalization> {
     let LogCertificate { view, parent_view, signatures, epoch } = codec::decode(bytes).ok()?;
     let signers = signatures.iter().map(|(index, _)| Participant::new((*index).into()));
-    let signers = Signers::new(validator_count.try_into().ok()?, signers).ok()?;
+    let signers = Signers::new(epochs.get_epoch(epoch)?.validators.len().try_into().ok()?, signers).ok()?;
     let signatures = signatures.iter().map(|(_, bytes)| Some(ed25519::Signature::decode(bytes.to_vec()).ok()?.into()));
     let round = Round::new(Epoch::new(epoch), View::new(view));
     Some(Finalization {

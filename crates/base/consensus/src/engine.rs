@@ -1,4 +1,4 @@
-//! Configures and starts the library's actors: block broadcast, marshal and simplex.
+//! Starts the actors that span all epochs, block broadcast and marshal, and then runs one epoch after another.
 
 use std::num::NonZeroUsize;
 use std::sync::Arc;
@@ -6,128 +6,122 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
-use commonware_consensus::marshal::standard::{Inline, Standard};
-use commonware_consensus::simplex::elector::RoundRobin;
-use commonware_consensus::simplex::{Floor, ForwardPolicy, SkipBudget, SkipPolicy};
-use commonware_consensus::types::{Epoch, FixedEpocher, ViewDelta};
-use commonware_consensus::{marshal, simplex};
-use commonware_cryptography::certificate::{ConstantProvider, Scheme as _};
-use commonware_cryptography::{Digested, Digestible, Sha256, Signer};
+use commonware_consensus::marshal::standard::Standard;
+use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::types::ViewDelta;
+use commonware_consensus::{Epochable, Reporter, marshal};
+use commonware_cryptography::Signer;
 use commonware_parallel::Sequential;
 use commonware_runtime::buffer::paged::{CacheRef, page_size};
-use commonware_utils::ordered::Set;
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
+use interlane_handovers::Handovers;
 use interlane_network::Network;
-use parking_lot::Mutex;
+use interlane_primitives::{Handover, Hashable, ValidatorEpoch};
+use interlane_runtime::ExitRequest;
 
-use crate::adapter::{
-    BlobStore, Channel, Context, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport,
-};
-use crate::application::ApplicationAdapter;
-use crate::certificate::Scheme;
+use crate::adapter::{BlobStore, Context, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport};
+use crate::boundaries::ProvenEpochs;
+use crate::certificate::{Scheme, decode_finalization};
 use crate::entry::Entry;
-use crate::peer_exit::watch_peer_exits;
-use crate::progress::{ActivityReporter, EntryReporter, Progress};
-use crate::received_votes::ReceivedVotes;
-use crate::rejoin::{JournalSummary, RejoinGuard, StopDelay, VotingStart};
-use crate::store::EntryStore;
-use crate::view_timeouts::ViewTimeouts;
+use crate::epoch_engine::EpochEngine;
+use crate::progress::{EntryReporter, Progress};
+use crate::rejoin::StopDelay;
+use crate::transfer::EntryTransfer;
 use crate::vote_mark::VoteMark;
 use crate::{Application, Config, LogError, MAX_CERTIFICATE_DISTANCE};
 
 pub(crate) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(1024 * 1024);
 pub(crate) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 * 1024);
-const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
-/// Views below the newest finalization whose votes are kept.
-const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
+pub(crate) const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
 /// Views below an acknowledged entry whose candidate blocks are kept. The committed ones are in the archive by then,
 /// and consensus pauses whenever the cache is written anew (`journal/decisions/log-storage.md`).
 const BLOCK_CACHE_RETENTION: ViewDelta = ViewDelta::new(1);
-const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+pub(crate) const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Bounds a request for an entry to a peer that keeps sending. One that is idle fails after the fetch timeout.
 const MAX_BACKFILL_DURATION: Duration = Duration::from_secs(30);
 
 pub(crate) type Marshal = marshal::core::Mailbox<Scheme, Standard<Entry>>;
 
-/// What the actors share.
-struct Engine {
-    config: Config,
-    network: Network,
-    context: Context,
-    scheme: Scheme,
-    transport: Transport,
-    view_timeouts: Arc<Mutex<ViewTimeouts>>,
-    page_cache: CacheRef,
-    genesis: Digested<Entry>,
-    /// The validator set is fixed, so there is one endless consensus epoch.
-    epocher: FixedEpocher,
-    progress: Arc<Progress>,
+/// What the epochs share.
+pub(crate) struct Engine {
+    pub config: Config,
+    pub network: Network,
+    pub application: Arc<dyn Application>,
+    pub handovers: Handovers,
+    pub transfer: Arc<EntryTransfer>,
+    pub transport: Transport,
+    pub vote_mark: Arc<VoteMark>,
+    pub stop_delay: Arc<StopDelay>,
+    pub page_cache: CacheRef,
+    pub progress: Arc<Progress>,
+    blobs: BlobStore,
 }
 
 /// Starts marshal at once, and simplex as soon as the rejoin guard allows.
 pub(crate) async fn start_engine(
-    network: &Network,
     config: Config,
     application: Arc<dyn Application>,
-    progress: Arc<Progress>,
-    store: Arc<EntryStore>,
+    transfer: Arc<EntryTransfer>,
 ) -> Result<Marshal, LogError> {
-    let runtime = network.runtime();
-    let keys = config.validators.iter().map(|&id| id.to_public_key().ok_or(LogError::InvalidValidatorKey(id)));
-    let validators = Set::from_iter_dedup(keys.collect::<Result<Vec<_>, _>>()?);
-    let private_key = network.key().as_private_key().clone();
-    let scheme = Scheme::signer(network.network_id().0.as_slice(), validators.clone(), private_key)
-        .ok_or(LogError::NotValidator(network.node_id()))?;
+    let EntryTransfer { network, handovers, peers, store, progress } = &*transfer;
+    let (runtime, epoch) = (network.runtime(), handovers.epochs().get_newest());
+    peers.set_validators(&epoch, &[]);
+    // Another service of the process may have fetched the newest handover just now.
+    handovers.store_handovers().await?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
-    let context = Context::new(runtime.clone(), BlobStore::open(runtime)?);
-    let stop_delay = Arc::new(StopDelay::new(runtime, store.clone(), config.genesis_block.header.timestamp_ms));
-    let leaders = validators.iter().map(Into::into).collect();
-    let view_timeouts = ViewTimeouts::new(
-        config.clone(),
-        context.clone(),
-        progress.clone(),
-        stop_delay.clone(),
-        leaders,
-        network.node_id(),
-    );
-    let view_timeouts = Arc::new(Mutex::new(view_timeouts));
-    let received_votes =
-        ReceivedVotes::serve_peers(network, context.blobs(), &config.validators, view_timeouts.clone())?;
-    let engine = Engine {
+    let engine = Arc::new(Engine {
         network: network.clone(),
-        context: context.clone(),
-        scheme: scheme.clone(),
-        transport: Transport::new(network, validators, vote_mark.clone(), received_votes, view_timeouts.clone()),
-        view_timeouts,
+        application,
+        handovers: handovers.clone(),
+        transfer: transfer.clone(),
+        transport: Transport::new(network, peers.clone(), vote_mark.clone(), progress.clone()),
+        vote_mark,
+        stop_delay: Arc::new(StopDelay::new(runtime, store.clone(), config.genesis_block.header.timestamp_ms)),
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
-        genesis: Entry::from_block(config.genesis_block.clone()),
-        epocher: FixedEpocher::new(NZU64!(u64::MAX)),
         progress: progress.clone(),
+        blobs: BlobStore::open(runtime)?,
         config,
-    };
-    let followers = engine.config.followers.clone();
-    let guard = RejoinGuard { context, network: network.clone(), scheme, vote_mark, progress, stop_delay, followers };
-    let journal = guard.read_journal(engine.page_cache.clone()).await?;
-    let marshal = engine.start_marshal(store).await;
-    runtime.spawn(Box::pin(engine.run_simplex(guard, journal, marshal.clone(), application)));
+    });
+    engine.blobs.remove_journals(|number| number < epoch.number);
+    let context = engine.create_context();
+    let epoch_engine = EpochEngine::open(&engine, context.clone(), epoch.clone()).await?;
+    let marshal = engine.start_marshal().await;
+    runtime.spawn(Box::pin(engine.run_epochs(epoch, context, epoch_engine, marshal.clone())));
     Ok(marshal)
 }
 
 impl Engine {
-    fn get_fetch_timeout(&self) -> NonZeroDuration {
+    pub fn get_fetch_timeout(&self) -> NonZeroDuration {
         NonZeroDuration::new_panic(self.config.timeout_margin * 3 + FETCH_RETRY_DELAY)
     }
 
-    async fn start_marshal(&self, store: Arc<EntryStore>) -> Marshal {
-        let context = || self.context.clone();
+    /// Returns the handover that starts `epoch`, unless that is the epoch of the genesis.
+    pub fn find_handover(&self, epoch: &ValidatorEpoch) -> Option<Handover> {
+        self.handovers.epochs().list_handovers(epoch.number, usize::from(epoch.number > 0)).pop()
+    }
+
+    fn create_context(&self) -> Context {
+        Context::new(self.network.runtime().clone(), self.blobs.clone())
+    }
+
+    async fn start_marshal(&self) -> Marshal {
+        let (context, store) = (self.create_context(), self.transfer.store.clone());
+        let context = || context.clone();
+        let epochs = ProvenEpochs::new(self.network.network_id(), self.handovers.epochs().clone());
         let public_key = self.network.key().as_private_key().public_key();
         let runtime = self.network.runtime();
         let keeps_all_entries = self.config.keeps_all_entries;
-        let archive = MarshalArchive { runtime: runtime.clone(), store: store.clone(), keeps_all_entries };
+        let archive = MarshalArchive {
+            runtime: runtime.clone(),
+            store: store.clone(),
+            progress: self.progress.clone(),
+            keeps_all_entries,
+        };
         let marshal_config = marshal::Config {
-            provider: ConstantProvider::new(self.scheme.clone()),
-            epocher: self.epocher.clone(),
-            start: marshal::Start::Genesis(self.genesis.clone()),
+            provider: epochs.clone(),
+            epocher: epochs,
+            start: marshal::Start::Genesis(Entry::from_block(self.config.genesis_block.clone())),
             partition_prefix: MARSHAL_PARTITION_PREFIX.into(),
             mailbox_size: MAILBOX_CAPACITY,
             view_retention: BLOCK_CACHE_RETENTION,
@@ -154,7 +148,8 @@ impl Engine {
             let indexes = (pruned_index + 1..).take(1 + MAX_CERTIFICATE_DISTANCE as usize);
             let mut indexes = indexes.filter(|&index| store.entries.contains_index(index));
             if let Some(finalization) = indexes.find_map(|index| store.certificates.read_value(index).ok()?) {
-                mailbox.set_floor(finalization);
+                let (mailbox, epoch) = (mailbox.clone(), finalization.epoch().get());
+                self.transfer.run_in_epoch(epoch, move || mailbox.set_floor(finalization));
             }
         }
 
@@ -168,7 +163,7 @@ impl Engine {
             strategy: Sequential,
         };
         let (broadcast, buffer) = buffered::Engine::new(context(), broadcast_config);
-        broadcast.start(self.transport.open_channel(Channel::Block));
+        broadcast.start(self.transport.open_block_channel());
 
         let backfill_config = marshal::resolver::p2p::Config {
             public_key,
@@ -180,73 +175,81 @@ impl Engine {
             priority_requests: false,
             priority_responses: false,
         };
-        let backfill_channel = self.transport.open_channel(Channel::Backfill);
+        let backfill_channel = self.transport.open_backfill_channel();
         self.network.runtime().spawn(self.transport.clone().expire_backfill_requests(self.get_fetch_timeout().get()));
         let backfill = marshal::resolver::p2p::init(context(), backfill_config, backfill_channel);
         actor.start(EntryReporter(self.progress.clone(), store), buffer, backfill);
         mailbox
     }
 
-    async fn run_simplex(
-        self,
-        guard: RejoinGuard,
-        journal: JournalSummary,
-        mut marshal: Marshal,
-        application: Arc<dyn Application>,
+    /// Runs `epoch_engine`, which is that of `epoch` with `context`, and then the newest epoch after each handover.
+    async fn run_epochs(
+        self: Arc<Self>,
+        mut epoch: Arc<ValidatorEpoch>,
+        mut context: Context,
+        mut epoch_engine: EpochEngine,
+        marshal: Marshal,
     ) {
-        // A peer may vote as soon as it has this node's answer, so the channels are opened first.
-        let [mut votes, mut certificates, resolver] = [Channel::Vote, Channel::Certificate, Channel::Resolver]
-            .map(|channel| self.transport.open_channel(channel));
-        let mut floor = Floor::Genesis(self.genesis.digest());
-        match guard.wait_for_voting_start(&journal, &mut certificates.1, &mut marshal).await {
-            VotingStart::FromJournal => {}
-            VotingStart::AfterFinalization(finalization) => floor = Floor::Finalized(finalization),
-            VotingStart::AfterView(view) => votes.0.min_vote_view = view + 1,
+        let runtime = self.network.runtime();
+        loop {
+            metrics::gauge!("interlane_log_validator_epoch").set(epoch.number as f64);
+            let run_epoch = async {
+                futures::join!(self.fetch_previous_entries(&epoch, marshal.clone()), epoch_engine.run(marshal.clone()));
+                std::future::pending().await
+            };
+            tokio::select! {
+                biased;
+                () = self.handovers.wait_for_later_epoch(epoch.number) => {}
+                () = run_epoch => {}
+            }
+            let previous = std::mem::replace(&mut epoch, self.handovers.epochs().get_newest());
+            self.transfer.peers.set_validators(&epoch, &previous.validators);
+            self.report_handover(&previous, &epoch);
+            let (stopping, blobs) = (std::mem::replace(&mut context, self.create_context()), self.blobs.clone());
+            let stopped = runtime.spawn(async move { stopping.stop_tasks().await });
+            // After a power loss the node must find either this epoch, or the journal of the previous one.
+            while let Err(error) = self.handovers.store_handovers().await {
+                tracing::error!(%error, "cannot store the handover in the key directory, so the validator does not vote");
+                self.progress.is_voting.store(false, Ordering::Relaxed);
+                runtime.sleep(STORE_RETRY_DELAY).await;
+            }
+            epoch_engine = match EpochEngine::open(&self, context.clone(), epoch.clone()).await {
+                Ok(epoch_engine) => epoch_engine,
+                Err(error) => return runtime.request_exit(ExitRequest::Error(error.to_string())),
+            };
+            runtime.spawn(async move {
+                stopped.await.ok();
+                blobs.remove_journals(|number| number == previous.number);
+            });
         }
+    }
 
-        let Config { block_time, timeout_margin, .. } = self.config;
-        let certification_timeout = self.config.get_certification_timeout();
-        let fetch_timeout = self.get_fetch_timeout();
-        // The library requires a skip timeout above the certification timeout.
-        let skip_timeout = certification_timeout + Duration::from_millis(1);
-        let validators = self.scheme.participants().iter().map(Into::into).collect();
-        watch_peer_exits(&self.network, &self.context, &self.progress, validators, skip_timeout);
-        let adapter =
-            ApplicationAdapter { application, first_proposal_at: self.network.runtime().now() + timeout_margin };
-        let inline = Inline::new(self.context.clone(), adapter, marshal, self.epocher);
-        let simplex_config = simplex::Config {
-            scheme: self.scheme,
-            elector: RoundRobin::<Sha256>::default(),
-            blocker: self.transport,
-            automaton: inline.clone(),
-            relay: inline.clone(),
-            reporter: ActivityReporter {
-                progress: self.progress.clone(),
-                view_timeouts: self.view_timeouts,
-                inner: inline,
-            },
-            track_historical_votes: true,
-            strategy: Sequential,
-            partition: JOURNAL_PARTITION.into(),
-            mailbox_size: MAILBOX_CAPACITY,
-            epoch: Epoch::zero(),
-            floor,
-            replay_buffer: REPLAY_BUFFER_BYTES,
-            write_buffer: WRITE_BUFFER_BYTES,
-            page_cache: self.page_cache,
-            leader_timeout: block_time + timeout_margin,
-            certification_timeout,
-            timeout_retry: timeout_margin,
-            view_retention: VIEW_RETENTION,
-            skip: SkipPolicy::Enabled { timeout: skip_timeout, budget: SkipBudget::Participants },
-            fetch_timeout,
-            fetch_retry_delay: FETCH_RETRY_DELAY,
-            forward: ForwardPolicy::Disabled,
-        };
-        let task = simplex::Engine::new(self.context, simplex_config).start(votes, certificates, resolver);
-        self.progress.is_voting.store(true, Ordering::Relaxed);
-        let result = task.await;
-        self.progress.is_voting.store(false, Ordering::Relaxed);
-        tracing::error!(?result, "consensus stopped");
+    /// Has marshal fetch the entries up to the start of `epoch`. Until one follows them, the previous validators are
+    /// asked too.
+    async fn fetch_previous_entries(&self, epoch: &ValidatorEpoch, mut marshal: Marshal) {
+        let Some(Handover { header, certificate }) = self.find_handover(epoch) else { return };
+        let (epochs, mut tip_index) = (self.handovers.epochs(), self.progress.tip_index.subscribe());
+        if *tip_index.borrow() < epoch.first_log_index {
+            self.transfer.peers.set_validators(epoch, &epochs.find_epoch(header.log_index).validators);
+            if let Some(finalization) = decode_finalization(header.compute_hash(), &certificate, epochs) {
+                marshal.report(Activity::Finalization(finalization));
+            }
+            drop(tip_index.wait_for(|&index| index >= epoch.first_log_index).await);
+        }
+        self.transfer.peers.set_validators(epoch, &[]);
+    }
+
+    fn report_handover(&self, previous: &ValidatorEpoch, epoch: &ValidatorEpoch) {
+        let ValidatorEpoch { number, first_log_index, .. } = *epoch;
+        let [was_member, is_member] = [previous, epoch].map(|epoch| epoch.validators.contains(&self.network.node_id()));
+        if was_member && !is_member {
+            tracing::warn!(
+                epoch = number,
+                first_log_index,
+                "the key has been removed from the validators, and no longer votes"
+            );
+        } else {
+            tracing::info!(epoch = number, first_log_index, is_member, "new validator epoch");
+        }
     }
 }

@@ -2,16 +2,19 @@
 //!
 //! This is the only crate that names the consensus library's types. An [`Application`] proposes and judges blocks, and
 //! reads the committed ones back from the [`Log`] by index. A committed entry is never revoked; a reorg of the base
-//! layer is one more entry.
+//! layer is one more entry. Each validator epoch has a simplex engine of its own.
 
 mod adapter;
 mod application;
 mod backfill_requests;
 mod catch_up;
+mod boundaries;
 mod certificate;
 mod engine;
 mod entry;
+mod epoch_engine;
 mod peer_exit;
+mod peers;
 mod progress;
 mod received_votes;
 mod rejoin;
@@ -34,12 +37,14 @@ pub use application::{Ancestry, Application};
 use commonware_consensus::types::Height;
 use commonware_storage::journal;
 use futures::future::BoxFuture;
+use interlane_handovers::Handovers;
 use interlane_network::Network;
-use interlane_primitives::{Block, Bytes, CertificateError, CertificateVerifier, Hashable, Header, NodeId};
+use interlane_primitives::{Block, Bytes, CertificateError, Hashable, Header, NodeId, ValidatorEpoch};
 use interlane_wire::log::MAX_LOG_ENTRIES;
 pub use store::has_unpruned_log;
 
 use crate::certificate::{decode_finalization, encode_finalization};
+use crate::peers::Peers;
 use crate::progress::Progress;
 use crate::repair::Repair;
 use crate::store::EntryStore;
@@ -54,8 +59,8 @@ pub const MAX_CERTIFICATE_DISTANCE: u64 = 255;
 /// The settings of one validator's replica of the log.
 #[derive(Clone, Debug)]
 pub struct Config {
-    /// Every validator, in any order. The network's key must be one of them.
-    pub validators: Vec<NodeId>,
+    /// The validators of the genesis. The node votes in each epoch that has the network's key, and follows the others.
+    pub genesis_epoch: ValidatorEpoch,
     /// The other nodes that accept connections. After a stop of the log, a start waits for their answers.
     pub followers: Vec<NodeId>,
     /// Entry 0.
@@ -80,8 +85,6 @@ impl Config {
 /// Why the log could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum LogError {
-    #[error("node {0} is not a validator of the genesis")]
-    NotValidator(NodeId),
     #[error("validator id {0} is not an Ed25519 public key")]
     InvalidValidatorKey(NodeId),
     #[error("timeout_margin must be above zero")]
@@ -128,23 +131,21 @@ impl Log {
             if config.timeout_margin.is_zero() {
                 return Err(LogError::ZeroTimeoutMargin);
             }
-            let verifier = CertificateVerifier::new(network.network_id(), &config.validators);
-            let peers = config.validators.iter().copied().filter(|&peer| peer != network.node_id()).collect();
             let (certification_timeout, keeps_all_entries) =
                 (config.get_certification_timeout(), config.keeps_all_entries);
             let progress = Arc::new(Progress::default());
             let directory = network.runtime().open_directory(LOG_DIRECTORY)?;
-            let store = Arc::new(EntryStore::open(directory, config.validators.len(), config.pruned_index)?);
+            let store = Arc::new(EntryStore::open(directory, config.pruned_index)?);
             let copied_index = store.read_copied_index()?;
             let transfer = Arc::new(EntryTransfer {
                 network: network.clone(),
-                peers,
-                verifier,
-                store: store.clone(),
+                peers: Peers::new(network.node_id()),
+                handovers: Handovers::attach(network, config.genesis_epoch.clone()),
+                store,
                 progress: progress.clone(),
             });
             transfer.serve_peers();
-            let marshal = engine::start_engine(network, config, application, progress.clone(), store).await?;
+            let marshal = engine::start_engine(config, application, transfer.clone()).await?;
             tip_sync::start_tip_sync(&transfer, &marshal);
             catch_up::start_catch_up(&transfer, &marshal);
             let repair = Repair::start(transfer.clone(), keeps_all_entries, copied_index);
@@ -248,17 +249,54 @@ impl Log {
         self.progress.is_voting.load(Ordering::Relaxed)
     }
 
+    /// Returns whether the node could vote in the first view of the next epoch, also after a restart.
+    pub fn is_ready_for_handover(&self) -> bool {
+        self.progress.are_later_epochs_unused.load(Ordering::Relaxed)
+    }
+
+    /// Returns the handovers of the process.
+    pub fn handovers(&self) -> &Handovers {
+        &self.transfer.handovers
+    }
+
+    /// Sets the nodes that a pending change makes validators. They get every block, and may fetch older ones.
+    pub fn set_candidates(&self, candidates: &[NodeId]) {
+        self.transfer.peers.set_candidates(candidates);
+    }
+
+    /// Returns the other validators of the newest epoch and, until it has an entry, those of the previous one.
+    pub fn list_peers(&self) -> Vec<NodeId> {
+        self.transfer.peers.list_sources()
+    }
+
+    /// Returns whether `node` is in [`Self::list_peers`] or a candidate.
+    pub fn is_replica(&self, node: NodeId) -> bool {
+        self.transfer.peers.contains_peer(node)
+    }
+
     /// Returns whether the operator has forced a rejoin at this start, and the node has accepted that.
     pub fn has_forced_rejoin(&self) -> bool {
         self.is_voting() && self.progress.is_forced.load(Ordering::Relaxed)
     }
 
-    /// Continues from `header`, which `certificate` commits, without the entries below it.
+    /// Continues from `header`, which `certificate` commits, without the entries below it. If the node has lost the
+    /// handover of its epoch, that happens once it has fetched it again.
     pub fn skip_to_entry(&self, header: &Header, certificate: &[u8]) -> Result<(), CertificateError> {
-        let header_hash = header.compute_hash();
+        let epochs = self.transfer.handovers.epochs();
         // Marshal panics on an invalid floor.
-        self.transfer.verifier.verify(header_hash, certificate)?;
-        if let Some(finalization) = decode_finalization(header_hash, certificate, self.transfer.peers.len() + 1) {
+        match epochs.verify_header(header, certificate) {
+            Err(CertificateError::UnknownEpoch { epoch }) => {
+                let (log, header, certificate) = (self.clone(), header.clone(), certificate.to_vec());
+                self.transfer.run_in_epoch(epoch, move || {
+                    if let Err(error) = log.skip_to_entry(&header, &certificate) {
+                        tracing::error!(%error, "the stored log floor has an invalid certificate");
+                    }
+                });
+                return Ok(());
+            }
+            result => result?,
+        }
+        if let Some(finalization) = decode_finalization(header.compute_hash(), certificate, epochs) {
             self.repair.record_skip(header.log_index.saturating_sub(1));
             self.marshal.set_floor(finalization);
         }

@@ -6,12 +6,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use commonware_actor::Feedback;
 use commonware_consensus::marshal::Update;
 use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::types::Round;
 use commonware_consensus::{Heightable, Reporter, Viewable};
 use commonware_cryptography::sha256::Digest;
 use commonware_utils::Acknowledgement;
 use commonware_utils::acknowledgement::Exact;
+use interlane_primitives::{Header, NodeId};
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
@@ -29,9 +31,16 @@ pub(crate) struct Progress {
     pub tip_index: watch::Sender<u64>,
     /// Marshal has been told that the entries up to this index are processed, and prunes none above it.
     pub acknowledged_index: AtomicU64,
-    /// The view of the newest finalization that marshal has reported as the tip.
-    pub finalized_view: watch::Sender<u64>,
-    pub highest_certificate: Mutex<Option<Certificate>>,
+    /// The epoch and view of the newest finalization that marshal has reported as the tip.
+    pub finalized_round: watch::Sender<Round>,
+    /// The index of the newest entry that ends its epoch, among those that marshal has stored since the start.
+    epoch_end_index: AtomicU64,
+    /// Signalled when that entry becomes the tip.
+    pub epoch_end_signal: Notify,
+    /// The last sender of a message whose epoch this node has not entered.
+    pub later_epoch_peer: watch::Sender<Option<NodeId>>,
+    /// Whether the key is known to have voted in no epoch after the one that this process is in.
+    pub are_later_epochs_unused: AtomicBool,
     pub is_voting: AtomicBool,
     /// Whether the operator has forced a rejoin at this start.
     pub is_forced: AtomicBool,
@@ -39,6 +48,20 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    pub fn observe_stored_header(&self, header: &Header) {
+        if header.decode_next_epoch().is_some() {
+            self.epoch_end_index.fetch_max(header.log_index, Ordering::Relaxed);
+        }
+    }
+}
+
+/// What the node knows of the views of one epoch.
+#[derive(Default)]
+pub(crate) struct EpochProgress {
+    pub highest_certificate: Mutex<Option<Certificate>>,
+}
+
+impl EpochProgress {
     /// Returns the view after the highest certified one.
     pub fn get_current_view(&self) -> u64 {
         self.highest_certificate.lock().as_ref().map_or(0, |certificate| certificate.view().get()) + 1
@@ -64,7 +87,10 @@ impl Reporter for EntryReporter {
     fn report(&mut self, update: Update<Entry>) -> Feedback {
         let index = match update {
             Update::Tip(round, index, _) => {
-                self.0.finalized_view.send_replace(round.view().get());
+                self.0.finalized_round.send_replace(round);
+                if self.0.epoch_end_index.load(Ordering::Relaxed) == index.get() {
+                    self.0.epoch_end_signal.notify_one();
+                }
                 index.get()
             }
             Update::Block(entry, acknowledgement) => {
@@ -86,7 +112,7 @@ impl Reporter for EntryReporter {
 /// Observes the activity of simplex on its way to `inner`.
 #[derive(Clone)]
 pub(crate) struct ActivityReporter<R> {
-    pub progress: Arc<Progress>,
+    pub progress: Arc<EpochProgress>,
     pub view_timeouts: Arc<Mutex<ViewTimeouts>>,
     pub inner: R,
 }

@@ -7,13 +7,15 @@ use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
+use commonware_runtime::Spawner;
 use interlane_network::Network;
-use interlane_primitives::{NodeId, codec};
+use interlane_primitives::{NodeId, ValidatorEpoch, codec};
 use interlane_runtime::File;
 use interlane_wire::log::{GetReceivedVotes, MAX_RECEIVED_VOTES};
 use parking_lot::Mutex;
 
-use crate::adapter::BlobStore;
+use crate::adapter::Context;
+use crate::rejoin::check_epoch;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::{VoteId, VoteKind};
 
@@ -39,34 +41,38 @@ struct SenderVotes {
 pub(crate) struct ReceivedVotes(Mutex<BTreeMap<NodeId, SenderVotes>>);
 
 impl ReceivedVotes {
-    /// Opens the record of the votes of `validators`, and answers [`GetReceivedVotes`] from it. A peer asks only at its
+    /// Opens the record of the votes in `epoch`, and answers [`GetReceivedVotes`] from it. A peer asks only at its
     /// start, which `view_timeouts` records.
     pub fn serve_peers(
         network: &Network,
-        blobs: &BlobStore,
-        validators: &[NodeId],
+        context: &Context,
+        epoch: &ValidatorEpoch,
         view_timeouts: Arc<Mutex<ViewTimeouts>>,
     ) -> io::Result<Arc<Self>> {
+        let ValidatorEpoch { number, ref validators, .. } = *epoch;
+        let open_file = |name: &[u8]| context.blobs().open_journal_file(number, "received-votes", name);
         let mut senders = BTreeMap::<NodeId, SenderVotes>::new();
         for (&validator, kind) in validators.iter().flat_map(|validator| VOTE_KINDS.map(|kind| (validator, kind))) {
-            let file = blobs.open_journal_file("received-votes", &codec::encode(&(validator, kind)))?;
+            let file = open_file(&codec::encode(&(validator, kind)))?;
             let bytes = file.read_at(0, file.get_length()? as usize)?;
             let vote = BorshDeserialize::deserialize(&mut &bytes[..]).ok();
             senders.entry(validator).or_default().highest.insert(kind, HighestVote { file, vote });
         }
-        let (runtime, file) = (network.runtime().clone(), blobs.open_journal_file("received-votes", &[])?);
-        network.runtime().spawn(async move {
-            loop {
-                runtime.sleep(SYNC_INTERVAL).await;
+        let file = open_file(&[])?;
+        context.clone().spawn(async move |context| {
+            let (runtime, mut stop_signal) = (context.runtime(), context.stopped());
+            while runtime.timeout(SYNC_INTERVAL, &mut stop_signal).await.is_err() {
                 let file = file.clone();
                 runtime.run_blocking(move || file.sync()).await.ok();
             }
         });
         let votes = Arc::new(Self(Mutex::new(senders)));
         let shared = votes.clone();
-        network.serve_calls(move |peer, GetReceivedVotes| {
-            view_timeouts.lock().record_peer_start(peer);
-            std::future::ready(Ok(shared.list_votes(peer)))
+        network.serve_calls(move |peer, GetReceivedVotes(requested)| {
+            std::future::ready(check_epoch(number, requested).map(|()| {
+                view_timeouts.lock().record_peer_start(peer);
+                shared.list_votes(peer)
+            }))
         });
         Ok(votes)
     }
@@ -90,7 +96,8 @@ impl ReceivedVotes {
             && highest.vote.as_ref().is_none_or(|&(view, _)| view < id.view)
         {
             let bytes = codec::encode(highest.vote.insert((id.view, vote.clone())));
-            highest.file.write_at(0, &bytes).expect("the file is in memory, and is never removed");
+            // The file is in memory, so this fails only once its epoch has ended.
+            highest.file.write_at(0, &bytes).ok();
         }
     }
 }

@@ -6,7 +6,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_primitives::{NodeId, get_quorum};
+use interlane_primitives::NodeId;
 use interlane_wire::log::MAX_LOG_ENTRIES;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -41,9 +41,11 @@ impl Repair {
         let repair = Arc::new(Self { transfer, requested_indexes, possible_sources, copied_index, keeps_all_entries });
         let runtime = repair.transfer.network.runtime();
         runtime.spawn(repair.clone().restore_damaged_entries());
-        for &peer in &repair.transfer.peers {
-            runtime.spawn(repair.clone().copy_missing_certificates(peer));
-        }
+        let shared = repair.clone();
+        repair
+            .transfer
+            .peers
+            .spawn_for_each_source(runtime, move |peer| shared.clone().copy_missing_certificates(peer));
         if keeps_all_entries {
             runtime.spawn(repair.clone().restore_skipped_entries());
         }
@@ -55,7 +57,7 @@ impl Repair {
         let mut possible_sources = self.possible_sources.lock();
         self.transfer.store.raise_pruned_index(index);
         if self.keeps_all_entries && self.copied_index < index {
-            possible_sources.extend(&self.transfer.peers);
+            possible_sources.extend(self.transfer.peers.list_sources());
         }
     }
 
@@ -69,8 +71,8 @@ impl Repair {
                  may hold; start that validator, or set retention_ms to do without them"
             ));
         }
-        let actual = peers.iter().filter(|&&peer| self.has_certificates_of(peer)).count();
-        let expected = get_quorum(peers.len() + 1) - 1;
+        let actual = peers.list_sources().into_iter().filter(|&peer| self.has_certificates_of(peer)).count();
+        let expected = peers.read_sets().quorum - 1;
         if actual < expected {
             return Err(format!(
                 "the validator has copied the log certificates of {actual} other validators, and needs {expected}"
@@ -82,8 +84,9 @@ impl Repair {
     /// Returns whether this replica has copied the skipped entries and the certificates of 2f peers.
     pub fn has_copied_from_quorum(&self) -> bool {
         let (peers, sources) = (&self.transfer.peers, self.possible_sources.lock().clone());
-        let copied = peers.iter().filter(|&&peer| !sources.contains(&peer) && self.has_certificates_of(peer));
-        copied.count() >= get_quorum(peers.len() + 1) - 1
+        let copied =
+            peers.list_sources().into_iter().filter(|&peer| !sources.contains(&peer) && self.has_certificates_of(peer));
+        copied.count() >= peers.read_sets().quorum - 1
     }
 
     fn has_certificates_of(&self, peer: NodeId) -> bool {
@@ -96,7 +99,7 @@ impl Repair {
 
     async fn restore_damaged_entries(self: Arc<Self>) {
         let EntryTransfer { store, network, progress, .. } = &*self.transfer;
-        let (runtime, mut peers) = (network.runtime(), self.transfer.peers.clone());
+        let runtime = network.runtime();
         if let Err(error) = self.transfer.restore_truncated_values().await {
             tracing::warn!(%error, "cannot restore the log's truncated values");
         }
@@ -117,6 +120,7 @@ impl Repair {
                     tracing::warn!(%error, "cannot restore the log's index");
                 }
                 progress.tip_index.send_modify(|_| {});
+                let mut peers = self.transfer.peers.list_sources();
                 peers.shuffle(&mut runtime.create_rng());
                 for &peer in &peers {
                     if let Err(cause) = self.transfer.copy_entries(peer, gaps.clone().into_iter().flatten()).await {
@@ -144,7 +148,11 @@ impl Repair {
     async fn restore_skipped_entries(self: Arc<Self>) {
         let EntryTransfer { network, peers, store, .. } = &*self.transfer;
         loop {
-            for &peer in peers {
+            let sources = peers.list_sources();
+            // A removed validator no longer has to answer.
+            self.possible_sources.lock().retain(|peer| sources.contains(peer));
+            self.requested_indexes.lock().retain(|peer, _| sources.contains(peer));
+            for peer in sources {
                 let pruned_index = store.get_pruned_index();
                 let result = self.copy_skipped_entries(peer).await;
                 let result =
@@ -203,7 +211,7 @@ impl Repair {
             let new_damage_count = store.certificates.get_damage_count() - damage_count;
             if new_damage_count > 0 {
                 (requested_index, damage_count) = (0, damage_count + new_damage_count);
-                if peer == self.transfer.peers[0] {
+                if self.transfer.peers.list_sources().first() == Some(&peer) {
                     count_damage(new_damage_count);
                 }
             }

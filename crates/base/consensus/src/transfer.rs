@@ -8,14 +8,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use commonware_codec::EncodeSize;
+use interlane_handovers::Handovers;
 use interlane_network::Network;
-use interlane_primitives::{Block, CertificateVerifier, Hash, Hashable, NodeId};
+use interlane_primitives::{Block, Hash, Hashable, Header, NodeId};
 use interlane_wire::Refusal;
-use interlane_wire::log::{GetHighestCertificate, GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
+use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
 use tokio::sync::Mutex;
 
-use crate::certificate::{decode_finalization, encode_finalization};
+use crate::certificate::{Finalization, decode_finalization, encode_finalization};
 use crate::entry::Entry;
+use crate::peers::Peers;
 use crate::progress::Progress;
 use crate::store::{ArchivedValue, EntryStore};
 
@@ -25,9 +27,8 @@ const MAX_ANSWER_BYTES: usize = 1 << 20;
 
 pub(crate) struct EntryTransfer {
     pub network: Network,
-    /// The other validators.
-    pub peers: Vec<NodeId>,
-    pub verifier: CertificateVerifier,
+    pub peers: Peers,
+    pub handovers: Handovers,
     pub store: Arc<EntryStore>,
     pub progress: Arc<Progress>,
 }
@@ -35,9 +36,11 @@ pub(crate) struct EntryTransfer {
 impl EntryTransfer {
     /// Answers [`GetLogEntries`], one request of each validator at a time.
     pub fn serve_peers(self: &Arc<Self>) {
-        let (transfer, locks) = (self.clone(), Vec::from_iter(self.peers.iter().map(|_| Arc::new(Mutex::new(())))));
+        let (transfer, locks) = (self.clone(), parking_lot::Mutex::new(BTreeMap::<NodeId, Arc<Mutex<()>>>::new()));
         self.network.serve_calls(move |peer, request: GetLogEntries| {
-            let lock = transfer.peers.iter().position(|&validator| validator == peer).map(|index| locks[index].clone());
+            let mut locks = locks.lock();
+            locks.retain(|_, lock| Arc::strong_count(lock) > 1);
+            let lock = transfer.peers.contains_peer(peer).then(|| locks.entry(peer).or_default().clone());
             let (transfer, runtime) = (transfer.clone(), transfer.network.runtime().clone());
             let indexes = Vec::from_iter(request.indexes.iter().copied().take(MAX_LOG_ENTRIES));
             let request = GetLogEntries { indexes, ..request };
@@ -68,6 +71,25 @@ impl EntryTransfer {
         Ok(answer)
     }
 
+    /// Returns the header of the newest entry with a certificate, and that certificate. It blocks on the disk.
+    pub fn read_newest_commit(&self) -> Option<(Header, Finalization)> {
+        let index = self.store.certificates.lock_indexes().last_index()?;
+        let finalization = self.store.certificates.read_value(index).ok()??;
+        Some((self.store.entries.read_value(index).ok()??.block.header.clone(), finalization))
+    }
+
+    /// Calls `action` once `epoch` is known, which is at once unless the node has lost its handovers.
+    pub fn run_in_epoch(&self, epoch: u64, action: impl FnOnce() + Send + 'static) {
+        if self.handovers.epochs().get_epoch(epoch).is_some() {
+            return action();
+        }
+        let handovers = self.handovers.clone();
+        self.network.runtime().spawn(async move {
+            handovers.wait_for_later_epoch(epoch - 1).await;
+            action();
+        });
+    }
+
     /// Returns the unverified answer of `peer` for at least the first of `indexes`.
     pub async fn fetch_entries(
         &self,
@@ -85,7 +107,7 @@ impl EntryTransfer {
     /// rejoining validator.
     pub async fn lacks_entry_method(&self, peer: NodeId) -> bool {
         let request = GetLogEntries { indexes: Vec::new(), includes_blocks: false };
-        self.network.call(peer, &GetHighestCertificate, IDLE_TIMEOUT).await.is_ok()
+        self.network.call(peer, &GetHighestCertificate(EpochNumber(0)), IDLE_TIMEOUT).await.is_ok()
             && (self.network.call(peer, &request, IDLE_TIMEOUT).await)
                 .is_err_and(|error| error.is_missing_handler::<GetLogEntries>())
     }
@@ -162,8 +184,8 @@ impl EntryTransfer {
     /// deletes its copy once no entry is missing.
     pub async fn restore_truncated_values(self: &Arc<Self>) -> io::Result<()> {
         let store_values = |transfer: &Self| {
-            let (store, validator_count) = (&transfer.store, transfer.peers.len() + 1);
-            let Some((mut entries, finalizations)) = store.read_truncated_values(validator_count)? else {
+            let store = &transfer.store;
+            let Some((mut entries, finalizations)) = store.read_truncated_values()? else {
                 return Ok(false);
             };
             let mut certificates =
@@ -205,9 +227,10 @@ impl EntryTransfer {
 
     /// Stores `certificate` if it commits `hash`, the hash of a header whose log index is `index`.
     pub fn store_certificate(&self, index: u64, hash: Hash, certificate: &[u8]) -> io::Result<()> {
+        let epochs = self.handovers.epochs();
         if !self.store.certificates.contains_index(index)
-            && self.verifier.verify(hash, certificate).is_ok()
-            && let Some(finalization) = decode_finalization(hash, certificate, self.peers.len() + 1)
+            && epochs.verify_certificate(hash, certificate).is_ok_and(|epoch| epoch == epochs.find_epoch(index).number)
+            && let Some(finalization) = decode_finalization(hash, certificate, epochs)
         {
             self.store.certificates.insert_value(index, &finalization)?;
         }

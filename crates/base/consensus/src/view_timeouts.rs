@@ -9,7 +9,7 @@ use interlane_primitives::{NodeId, get_fault_tolerance};
 
 use crate::Config;
 use crate::adapter::Context;
-use crate::progress::Progress;
+use crate::progress::EpochProgress;
 use crate::rejoin::StopDelay;
 use crate::slow_leaders::SlowLeaders;
 use crate::timeout_backoff::TimeoutBackoff;
@@ -18,7 +18,7 @@ use crate::vote_mark::{VoteId, VoteKind};
 pub(crate) struct ViewTimeouts {
     config: Config,
     context: Context,
-    progress: Arc<Progress>,
+    progress: Arc<EpochProgress>,
     /// In the order in which they lead.
     validators: Vec<NodeId>,
     own_index: usize,
@@ -36,7 +36,7 @@ impl ViewTimeouts {
     pub fn new(
         config: Config,
         context: Context,
-        progress: Arc<Progress>,
+        progress: Arc<EpochProgress>,
         stop_delay: Arc<StopDelay>,
         validators: Vec<NodeId>,
         own: NodeId,

@@ -12,8 +12,10 @@ use interlane_primitives::{NetworkId, NodeId, codec};
 use interlane_runtime::{Directory, File, Runtime, decode_with_checksum, encode_with_checksum};
 use parking_lot::Mutex;
 
-/// The file holds two copies of the version, the votes and a checksum.
-const FORMAT_VERSION: u8 = 2;
+/// The file holds two copies of the version, the epoch, the votes and a checksum.
+const FORMAT_VERSION: u8 = 3;
+/// The same without the epoch, which is 0. It stays in use until the first handover.
+const FIRST_EPOCH_FORMAT_VERSION: u8 = 2;
 /// The file holds the version and the votes.
 const UNCHECKED_FORMAT_VERSION: u8 = 1;
 /// Nullify votes are sent repeatedly, so the vote sent last need not be the one journaled last.
@@ -29,25 +31,54 @@ pub(crate) enum VoteKind {
     Finalize,
 }
 
-/// Identifies a vote. The default is in view 0, the genesis, which every journal covers.
+/// Identifies a vote. The default is in view 0, the start of an epoch, which every journal covers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) struct VoteId {
     pub view: u64,
     pub kind: VoteKind,
 }
 
-/// Newest first. The encoding has a fixed size below one sector, so overwriting it is atomic.
+/// Newest first.
 type RecordedVotes = [VoteId; RECORDED_VOTE_COUNT];
 
-fn encode_votes(votes: &RecordedVotes) -> Vec<u8> {
-    encode_with_checksum(&(FORMAT_VERSION, votes)).repeat(2)
+/// The votes of the newest epoch in which the key has voted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Mark {
+    epoch: u64,
+    votes: RecordedVotes,
 }
 
-fn decode_votes(bytes: &[u8]) -> Option<RecordedVotes> {
-    let copy_length = encode_votes(&RecordedVotes::default()).len() / 2;
-    let mut copies = bytes.chunks(copy_length).filter_map(decode_with_checksum::<(u8, RecordedVotes)>);
-    let checked_votes = copies.find(|(version, _)| *version == FORMAT_VERSION).map(|(_, votes)| votes);
-    checked_votes.or_else(|| codec::decode_versioned(UNCHECKED_FORMAT_VERSION, bytes).ok())
+/// The encoding is shorter than one sector, so overwriting it is atomic. It grows once, at the first handover, by less
+/// than one copy: whichever length a power loss leaves, the first copy is whole.
+fn encode_mark(mark: &Mark) -> Vec<u8> {
+    match mark.epoch {
+        0 => encode_with_checksum(&(FIRST_EPOCH_FORMAT_VERSION, mark.votes)).repeat(2),
+        _ => encode_with_checksum(&(FORMAT_VERSION, mark)).repeat(2),
+    }
+}
+
+fn decode_mark(bytes: &[u8]) -> Option<Mark> {
+    fn find_intact_copy<T: BorshSerialize + BorshDeserialize + Default>(bytes: &[u8], version: u8) -> Option<T> {
+        let copy_length = encode_with_checksum(&(version, T::default())).len();
+        let mut copies = bytes.chunks(copy_length).filter_map(decode_with_checksum::<(u8, T)>);
+        copies.find(|(actual, _)| *actual == version).map(|(_, value)| value)
+    }
+    find_intact_copy(bytes, FORMAT_VERSION).or_else(|| {
+        let votes = find_intact_copy(bytes, FIRST_EPOCH_FORMAT_VERSION);
+        let votes = votes.or_else(|| codec::decode_versioned(UNCHECKED_FORMAT_VERSION, bytes).ok())?;
+        Some(Mark { epoch: 0, votes })
+    })
+}
+
+/// What the mark says about one epoch.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum MarkedVotes {
+    /// The key may have sent any vote.
+    Missing,
+    /// The newest votes in the epoch. The default ones stand for none.
+    Known(RecordedVotes),
+    /// The key has voted in a later epoch, so this one has ended.
+    Superseded,
 }
 
 /// Returns when the file `name` was created, if its file system records that. No tool can copy this time to a new file.
@@ -67,7 +98,7 @@ pub(crate) struct VoteMark {
     name: String,
     is_copy: bool,
     file: Arc<dyn File>,
-    votes: Mutex<Option<RecordedVotes>>,
+    mark: Mutex<Option<Mark>>,
 }
 
 impl VoteMark {
@@ -77,7 +108,7 @@ impl VoteMark {
         let directory = runtime.open_key_directory()?;
         // A damaged mark counts as missing, which only delays voting.
         let bytes = directory.read_replaceable_file(&name)?;
-        let votes = bytes.as_deref().and_then(decode_votes);
+        let votes = bytes.as_deref().and_then(decode_mark);
         if votes.is_none() && bytes.as_ref().is_some_and(|bytes| !bytes.is_empty()) {
             tracing::warn!(path = %directory.path().join(&name).display(), "ignoring a corrupt vote mark");
         }
@@ -87,12 +118,12 @@ impl VoteMark {
             tracing::warn!("the vote mark is a copy, so voting needs the answers of a quorum of other validators");
         }
         // Overwriting the mark is atomic only if that keeps its length.
-        let encoded = votes.as_ref().map(encode_votes).unwrap_or_default();
+        let encoded = votes.as_ref().map(encode_mark).unwrap_or_default();
         if bytes.as_ref() != Some(&encoded) {
             directory.write_file(&name, &encoded)?;
         }
         let file = directory.open_file(&name)?;
-        let mark = Self { runtime: runtime.clone(), directory, name, is_copy, file, votes: Mutex::new(votes) };
+        let mark = Self { runtime: runtime.clone(), directory, name, is_copy, file, mark: Mutex::new(votes) };
         if !is_copy && origin != Some(read_creation_time_ns(&mark.directory, &mark.name)) {
             mark.write_origin()?;
         }
@@ -114,27 +145,37 @@ impl VoteMark {
         if self.is_copy { self.write_origin() } else { Ok(()) }
     }
 
-    /// Returns the recorded votes, or `None` if the mark is missing.
-    pub fn get_votes(&self) -> Option<RecordedVotes> {
-        *self.votes.lock()
+    pub fn get_votes(&self, epoch: u64) -> MarkedVotes {
+        match *self.mark.lock() {
+            Some(mark) if mark.epoch > epoch => MarkedVotes::Superseded,
+            Some(mark) if mark.epoch == epoch => MarkedVotes::Known(mark.votes),
+            // The key had lost its votes and has not rejoined, so it may have lost some in later epochs too.
+            Some(Mark { votes: [VoteId { view: 1.., kind: VoteKind::Unknown }, ..], .. }) | None => {
+                MarkedVotes::Missing
+            }
+            Some(_) => MarkedVotes::Known(RecordedVotes::default()),
+        }
     }
 
-    /// Records `vote` durably. The caller sends the vote only if this succeeds.
-    pub fn record_vote(&self, vote: VoteId) -> io::Result<()> {
-        let mut recorded = self.votes.lock();
-        if recorded.is_some_and(|votes| votes.contains(&vote)) {
-            return Ok(());
-        }
-        let mut votes = recorded.unwrap_or_default();
-        votes.rotate_right(1);
-        votes[0] = vote;
-        let (bytes, started_at) = (encode_votes(&votes), self.runtime.now());
+    /// Records `vote` durably. The caller sends the vote only if this returns `true`, which it does unless the key has
+    /// voted in a later epoch.
+    pub fn record_vote(&self, epoch: u64, vote: VoteId) -> io::Result<bool> {
+        let mut recorded = self.mark.lock();
+        let mut mark = match *recorded {
+            Some(mark) if mark.epoch > epoch => return Ok(false),
+            Some(mark) if mark.epoch == epoch && mark.votes.contains(&vote) => return Ok(true),
+            Some(mark) if mark.epoch == epoch => mark,
+            _ => Mark { epoch, ..Mark::default() },
+        };
+        mark.votes.rotate_right(1);
+        mark.votes[0] = vote;
+        let (bytes, started_at) = (encode_mark(&mark), self.runtime.now());
         // A mark that a power loss has rewound would accept the journal of a recent backup. The voter must wait, because
         // it also sends its vote inside certificates.
         self.runtime.block_in_place(|| self.file.write_at(0, &bytes).and_then(|()| self.file.sync()))?;
         metrics::histogram!("interlane_log_vote_mark_sync_seconds").record(self.runtime.now() - started_at);
-        *recorded = Some(votes);
-        Ok(())
+        *recorded = Some(mark);
+        Ok(true)
     }
 }
 
@@ -144,22 +185,48 @@ mod tests {
 
     const VOTES: RecordedVotes = [VoteId { view: 77, kind: VoteKind::Finalize }; RECORDED_VOTE_COUNT];
 
+    const MARKS: [Mark; 2] = [Mark { epoch: 0, votes: VOTES }, Mark { epoch: 5, votes: VOTES }];
+
     #[test]
     fn a_flipped_bit_does_not_change_the_votes() {
-        for bit_index in 0..8 * encode_votes(&VOTES).len() {
-            let mut bytes = encode_votes(&VOTES);
-            bytes[bit_index / 8] ^= 1 << (bit_index % 8);
-            assert_eq!(decode_votes(&bytes), Some(VOTES), "bit {bit_index}");
+        for mark in MARKS {
+            for bit_index in 0..8 * encode_mark(&mark).len() {
+                let mut bytes = encode_mark(&mark);
+                bytes[bit_index / 8] ^= 1 << (bit_index % 8);
+                assert_eq!(decode_mark(&bytes), Some(mark), "bit {bit_index}");
+            }
         }
     }
 
     #[test]
     fn a_truncated_or_zeroed_mark_is_intact_or_missing() {
-        let bytes = encode_votes(&VOTES);
-        for length in 0..bytes.len() {
-            assert_eq!(decode_votes(&bytes[..length]), (length >= bytes.len() / 2).then_some(VOTES), "length {length}");
+        for mark in MARKS {
+            let bytes = encode_mark(&mark);
+            for length in 0..bytes.len() {
+                assert_eq!(
+                    decode_mark(&bytes[..length]),
+                    (length >= bytes.len() / 2).then_some(mark),
+                    "length {length}"
+                );
+            }
+            assert_eq!(decode_mark(&vec![0; bytes.len()]), None);
         }
-        assert_eq!(decode_votes(&vec![0; bytes.len()]), None);
+    }
+
+    #[test]
+    fn a_mark_speaks_for_later_epochs_unless_its_key_is_rejoining() {
+        interlane_runtime::simulation::Simulation::run(1, async |simulation| {
+            let open_mark =
+                || VoteMark::open(&simulation.start_process("node"), Default::default(), Default::default());
+            assert_eq!(open_mark().unwrap().get_votes(1), MarkedVotes::Missing);
+            open_mark().unwrap().record_vote(0, VoteId { view: 9, kind: VoteKind::Unknown }).unwrap();
+            assert_eq!(open_mark().unwrap().get_votes(1), MarkedVotes::Missing);
+            assert!(open_mark().unwrap().record_vote(1, VOTES[0]).unwrap());
+            let mark = open_mark().unwrap();
+            assert_eq!(mark.get_votes(2), MarkedVotes::Known(RecordedVotes::default()));
+            assert_eq!(mark.get_votes(0), MarkedVotes::Superseded);
+            assert!(!mark.record_vote(0, VOTES[0]).unwrap());
+        });
     }
 
     #[tokio::test(flavor = "multi_thread")]
@@ -170,7 +237,7 @@ mod tests {
             VoteMark::open(&Runtime::new(config).unwrap(), NetworkId::default(), NodeId::default()).unwrap()
         };
         let (original, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        open_mark(original.path()).record_vote(VOTES[0])?;
+        open_mark(original.path()).record_vote(0, VOTES[0])?;
         assert!(!open_mark(original.path()).is_copy());
         // File times have the resolution of the kernel's tick.
         std::thread::sleep(std::time::Duration::from_millis(20));
@@ -188,6 +255,6 @@ mod tests {
 
     #[test]
     fn reads_a_mark_without_a_checksum() {
-        assert_eq!(decode_votes(&codec::encode_versioned(1, &VOTES)), Some(VOTES));
+        assert_eq!(decode_mark(&codec::encode_versioned(1, &VOTES)), Some(MARKS[0]));
     }
 }

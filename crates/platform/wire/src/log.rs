@@ -1,5 +1,6 @@
 //! What validators exchange to replicate the log. Each ignores these methods from any other peer.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,13 +25,31 @@ pub const MAX_LOG_ENTRIES: usize = 256;
 /// Handovers in one answer to [`GetHandovers`].
 pub const MAX_HANDOVERS: usize = 64;
 
+/// The number of a validator epoch, as the last field of a message. Epoch 0 has no bytes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct EpochNumber(pub u64);
+
+impl BorshSerialize for EpochNumber {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        if self.0 == 0 { Ok(()) } else { self.0.serialize(writer) }
+    }
+}
+
+impl BorshDeserialize for EpochNumber {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = Vec::new();
+        reader.take(size_of::<u64>() as u64).read_to_end(&mut bytes)?;
+        if bytes.is_empty() { Ok(Self(0)) } else { borsh::from_slice(&bytes).map(Self) }
+    }
+}
+
 /// Notification: a small message of simplex, in the library's encoding.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub enum ConsensusMessage {
     Vote(Bytes),
     Certificate(Bytes),
     /// A request for a missed certificate, or its answer.
-    Resolver(Bytes),
+    Resolver(Bytes, EpochNumber),
 }
 
 /// Notification: a proposed block. It is a method of its own, so that it delays no vote.
@@ -41,15 +60,18 @@ pub struct BlockMessage(pub Bytes);
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BackfillMessage(pub Bytes);
 
-/// Call: the simplex certificate with the highest view that the validator knows. `None` in a new network.
+/// Call: the simplex certificate with the highest view that the validator knows. `None` in a new epoch.
+///
+/// A node refuses it unless it is a validator of that epoch and knows of no later one. The same holds for
+/// [`GetReceivedVotes`].
 ///
 /// The connection's session keys are fresh, so an old answer cannot be replayed.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct GetHighestCertificate;
+pub struct GetHighestCertificate(pub EpochNumber);
 
 /// Call: the newest distinct votes that the validator has received from the caller.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct GetReceivedVotes;
+pub struct GetReceivedVotes(pub EpochNumber);
 
 /// Call: what the validator holds at the first of these log indexes, in the same order.
 ///

@@ -20,11 +20,13 @@ use crate::catch_up::MARSHAL_FETCH_DISTANCE;
 use crate::certificate::{Finalization, Scheme};
 use crate::entry::Entry;
 use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
+use crate::progress::Progress;
 
 #[derive(Clone)]
 pub(crate) struct MarshalArchive {
     pub runtime: Runtime,
     pub store: Arc<EntryStore>,
+    pub progress: Arc<Progress>,
     pub keeps_all_entries: bool,
 }
 
@@ -91,6 +93,7 @@ impl Blocks for MarshalArchive {
 
     async fn put(self, _digest: Digest, entry: &Arc<Entry>) -> Result<Self, Infallible> {
         self.run_operation(|| self.store.entries.insert_value(entry.height().get(), entry)).await;
+        self.progress.observe_stored_header(&entry.block.header);
         Ok(self)
     }
 

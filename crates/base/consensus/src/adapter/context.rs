@@ -11,6 +11,7 @@ use interlane_runtime::Runtime;
 use parking_lot::Mutex;
 use rand::RngCore;
 use rand::rngs::StdRng;
+use tokio::sync::watch;
 
 use super::BlobStore;
 use super::clock::ActorClock;
@@ -20,11 +21,13 @@ struct Shared {
     blobs: BlobStore,
     rng: Mutex<StdRng>,
     stopper: Mutex<Stopper>,
+    /// Each running task holds a receiver.
+    running_tasks: watch::Sender<()>,
     voter_clock: Arc<ActorClock>,
     batcher_clock: Arc<ActorClock>,
 }
 
-/// The context of every consensus actor. Its tasks run until the process stops, so it has no supervision tree.
+/// The context of marshal's actors, or of those of one epoch. Its tasks stop together, so it has no supervision tree.
 #[derive(Clone)]
 pub(crate) struct Context(Arc<Shared>, Arc<ActorClock>);
 
@@ -32,8 +35,14 @@ impl Context {
     pub fn new(runtime: Runtime, blobs: BlobStore) -> Self {
         let rng = Mutex::new(runtime.create_rng());
         let [clock, voter_clock, batcher_clock] = std::array::from_fn(|_| ActorClock::new(&runtime));
-        let stopper = Mutex::new(Stopper::new());
-        Self(Arc::new(Shared { runtime, blobs, rng, stopper, voter_clock, batcher_clock }), clock)
+        let (stopper, running_tasks) = (Mutex::new(Stopper::new()), watch::Sender::default());
+        Self(Arc::new(Shared { runtime, blobs, rng, stopper, running_tasks, voter_clock, batcher_clock }), clock)
+    }
+
+    /// Signals the tasks to stop, and waits until all have ended.
+    pub async fn stop_tasks(&self) {
+        drop(self.0.stopper.lock().stop(0));
+        self.0.running_tasks.closed().await;
     }
 
     /// Returns the clock of the current view's timeouts.
@@ -91,7 +100,11 @@ impl Spawner for Context {
     {
         // The actors' futures are too large to be moved through the stack several times.
         let future: futures::future::BoxFuture<'static, T> = Box::pin(create_future(self.clone()));
-        let task = self.runtime().spawn(future);
+        let guard = self.0.running_tasks.subscribe();
+        let task = self.runtime().spawn(async move {
+            let _guard = guard;
+            future.await
+        });
         Handle::from_future(async { task.await.map_err(|_| Error::Aborted) })
     }
 

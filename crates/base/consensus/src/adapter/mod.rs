@@ -5,13 +5,17 @@
 mod archive;
 mod clock;
 mod context;
+mod inbox;
 mod memory_directory;
+mod outbound;
 mod storage;
 mod transport;
 mod write_ahead_log;
 
 pub(crate) use archive::MarshalArchive;
 pub(crate) use context::Context;
-pub(crate) use storage::{BlobStore, JOURNAL_PARTITION, MARSHAL_PARTITION_PREFIX};
+pub(crate) use inbox::Inbox;
+pub(crate) use outbound::Outbound;
+pub(crate) use storage::{BlobStore, MARSHAL_PARTITION_PREFIX, format_journal_partition};
 pub use storage::{LOG_DIRECTORY, set_log_aside};
-pub(crate) use transport::{Channel, Inbound, Transport};
+pub(crate) use transport::{Transport, VoteObservers};

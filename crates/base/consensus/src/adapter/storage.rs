@@ -17,13 +17,27 @@ use super::Context;
 use super::memory_directory::MemoryDirectory;
 use super::write_ahead_log;
 
-pub(crate) const JOURNAL_PARTITION: &str = "journal";
+const JOURNAL_PARTITION: &str = "journal";
+/// Precedes the number in the journal partitions of every epoch but the first.
+const EPOCH_PARTITION_PREFIX: &str = "journal-epoch-";
 pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
 /// The log's subdirectory of the data directory. The suffix is the version of the stored format. The library's own blobs are
 /// all unversioned.
 pub const LOG_DIRECTORY: &str = "log-v1";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Returns the partition of the vote journal of `epoch`.
+pub(crate) fn format_journal_partition(epoch: u64) -> String {
+    if epoch == 0 { JOURNAL_PARTITION.into() } else { format!("{EPOCH_PARTITION_PREFIX}{epoch}") }
+}
+
+/// Returns the epoch to which the journal's file `name` belongs.
+fn parse_journal_epoch(name: &str) -> u64 {
+    let number = name.strip_prefix(EPOCH_PARTITION_PREFIX).and_then(|rest| rest.split(['-', '.']).next());
+    number.and_then(|number| number.parse().ok()).unwrap_or(0)
+}
+
+#[derive(Clone)]
 pub(crate) struct BlobStore {
     directory: Directory,
     journal: Arc<MemoryDirectory>,
@@ -46,8 +60,16 @@ impl BlobStore {
     }
 
     /// Opens a file that each sync of the vote journal makes durable, as does a sync of any other such file.
-    pub fn open_journal_file(&self, partition_suffix: &str, name: &[u8]) -> io::Result<Arc<dyn File>> {
-        self.journal.open_file(format_file_name(&format!("{JOURNAL_PARTITION}-{partition_suffix}"), name))
+    pub fn open_journal_file(&self, epoch: u64, partition_suffix: &str, name: &[u8]) -> io::Result<Arc<dyn File>> {
+        let partition = format!("{}-{partition_suffix}", format_journal_partition(epoch));
+        self.journal.open_file(format_file_name(&partition, name))
+    }
+
+    /// Removes the journal's files of each epoch that `is_ended` selects.
+    pub fn remove_journals(&self, is_ended: impl Fn(u64) -> bool) {
+        for name in self.journal.list_files().iter().filter(|name| is_ended(parse_journal_epoch(name))) {
+            self.journal.remove_file(name).expect("a removal is recorded in memory");
+        }
     }
 
     fn get_directory(&self, partition: &str) -> &Arc<MemoryDirectory> {
@@ -112,7 +134,7 @@ impl Storage for Context {
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
         let names = match name {
             Some(name) => vec![name.to_vec()],
-            None => self.scan(partition).await?,
+            None => self.scan(partition).await.unwrap_or_default(),
         };
         for name in names {
             self.blobs().get_directory(partition).remove_file(&format_file_name(partition, &name))?;
@@ -123,7 +145,9 @@ impl Storage for Context {
     async fn scan(&self, partition: &str) -> Result<Vec<Vec<u8>>, Error> {
         let prefix = format_file_name(partition, &[]);
         let files = self.blobs().get_directory(partition).list_files();
-        Ok(files.iter().filter_map(|file| hex::decode(file.strip_prefix(&prefix)?).ok()).collect())
+        let names = Vec::from_iter(files.iter().filter_map(|file| hex::decode(file.strip_prefix(&prefix)?).ok()));
+        // Marshal would otherwise create a cache for each epoch that it has skipped.
+        if names.is_empty() { Err(Error::PartitionMissing(partition.into())) } else { Ok(names) }
     }
 }
 

@@ -1,22 +1,23 @@
 //! The library's five best-effort channels among validators, as notifications of the node's network.
+//!
+//! Blocks and backfill span all epochs. Simplex blocks the sender of another epoch's message, so each epoch has its own
+//! channels for votes, certificates and their resolver.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use commonware_actor::{Feedback, Unreliable};
-use commonware_codec::DecodeExt;
+use commonware_actor::Feedback;
+use commonware_codec::{DecodeExt, ReadExt};
 use commonware_consensus::simplex::types::Vote;
+use commonware_consensus::types::Epoch;
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_cryptography::sha256::Digest;
-use commonware_p2p::{self as p2p, PeerSetUpdate, Recipients, TrackedPeers};
-use commonware_runtime::IoBufs;
+use commonware_p2p::{self as p2p, PeerSetUpdate, TrackedPeers};
 use commonware_utils::channel::ring;
 use commonware_utils::ordered::Set;
-use futures::StreamExt;
-use futures::stream::{self, BoxStream, SelectAll};
 use interlane_network::Network;
 use interlane_primitives::NodeId;
 use interlane_runtime::Instant;
@@ -24,24 +25,23 @@ use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::inbox::{Inbox, QUEUE_CAPACITY};
+use super::outbound::Outbound;
 use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
+use crate::peers::{PeerSets, Peers};
+use crate::progress::Progress;
 use crate::received_votes::ReceivedVotes;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::{VoteId, VoteMark};
 
-/// Unread messages of one peer on one channel. Each peer has its own queue, so a flood displaces no other peer.
-const QUEUE_CAPACITY: usize = 128;
 /// A certificate of a thousand validators fits.
 const MAX_CONTROL_MESSAGE_BYTES: usize = 128 * 1024;
 /// How long a peer that sent an invalid or conflicting message is ignored.
 const BLOCK_DURATION: Duration = Duration::from_secs(10);
 
-type Message = p2p::Message<PublicKey>;
-type PeerQueue = (PublicKey, mpsc::Sender<Message>);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Channel {
     Vote,
     Certificate,
@@ -50,55 +50,80 @@ pub(crate) enum Channel {
     Backfill,
 }
 
-struct Shared {
-    network: Network,
-    validators: Set<PublicKey>,
-    vote_mark: Arc<VoteMark>,
-    received_votes: Arc<ReceivedVotes>,
-    view_timeouts: Arc<Mutex<ViewTimeouts>>,
-    backfill_requests: BackfillRequests,
-    queues: Mutex<BTreeMap<(Channel, NodeId), PeerQueue>>,
-    blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
-    /// The library's actors stop when their subscription to the peer set closes.
-    peer_set_senders: Mutex<Vec<mpsc::UnboundedSender<PeerSetUpdate<PublicKey>>>>,
+/// What observes the votes of an epoch in which this node is a validator.
+#[derive(Clone)]
+pub(crate) struct VoteObservers {
+    pub received_votes: Arc<ReceivedVotes>,
+    pub view_timeouts: Arc<Mutex<ViewTimeouts>>,
 }
 
-/// The connections to a fixed set of validators.
+/// The channels of one epoch.
+pub(super) struct EpochRoute {
+    pub number: u64,
+    pub validators: BTreeMap<NodeId, PublicKey>,
+    pub observers: Option<VoteObservers>,
+    /// Votes, certificates and resolver messages.
+    inboxes: [Inbox; 3],
+}
+
+#[derive(Default)]
+struct Routes {
+    current: Option<Arc<EpochRoute>>,
+    /// Each peer's newest messages of later epochs, which it may enter a moment before this node does.
+    early_messages: BTreeMap<NodeId, VecDeque<(u64, Channel, Bytes)>>,
+}
+
+pub(super) struct Shared {
+    pub network: Network,
+    pub peers: Peers,
+    pub vote_mark: Arc<VoteMark>,
+    pub backfill_requests: BackfillRequests,
+    progress: Arc<Progress>,
+    routes: Mutex<Routes>,
+    blocks: Inbox,
+    backfill: Inbox,
+    blocked_until: Mutex<BTreeMap<NodeId, Instant>>,
+}
+
+/// The connections to the [`Peers`].
 #[derive(Clone)]
-pub(crate) struct Transport(Arc<Shared>);
+pub(crate) struct Transport(pub(super) Arc<Shared>);
 
 impl Transport {
-    pub fn new(
-        network: &Network,
-        validators: Set<PublicKey>,
-        vote_mark: Arc<VoteMark>,
-        received_votes: Arc<ReceivedVotes>,
-        view_timeouts: Arc<Mutex<ViewTimeouts>>,
-    ) -> Self {
+    pub fn new(network: &Network, peers: Peers, vote_mark: Arc<VoteMark>, progress: Arc<Progress>) -> Self {
+        let [blocks, backfill] = std::array::from_fn(|_| Inbox::new(peers.list_sources().len() + 1));
         let shared = Arc::new(Shared {
             network: network.clone(),
-            validators,
+            peers,
             vote_mark,
-            received_votes,
-            view_timeouts,
             backfill_requests: BackfillRequests::new(network),
-            queues: Mutex::default(),
+            progress,
+            routes: Mutex::default(),
+            blocks,
+            backfill,
             blocked_until: Mutex::default(),
-            peer_set_senders: Mutex::default(),
         });
         let receiver = shared.clone();
-        network.serve_notifications(move |peer, message: ConsensusMessage| match message {
-            ConsensusMessage::Vote(bytes) => receiver.enqueue_message(Channel::Vote, peer, bytes),
-            ConsensusMessage::Certificate(bytes) => receiver.enqueue_message(Channel::Certificate, peer, bytes),
-            ConsensusMessage::Resolver(bytes) => receiver.enqueue_message(Channel::Resolver, peer, bytes),
+        network.serve_notifications(move |peer, message: ConsensusMessage| {
+            let (epoch, channel, bytes) = match message {
+                ConsensusMessage::Vote(bytes) => (peek_epoch(&bytes), Channel::Vote, bytes),
+                ConsensusMessage::Certificate(bytes) => (peek_epoch(&bytes), Channel::Certificate, bytes),
+                ConsensusMessage::Resolver(bytes, epoch) => (Some(epoch.0), Channel::Resolver, bytes),
+            };
+            let epoch = epoch.filter(|_| bytes.len() <= MAX_CONTROL_MESSAGE_BYTES);
+            count_if_dropped(epoch.is_some_and(|epoch| receiver.route_message(epoch, channel, peer, bytes)));
         });
         let receiver = shared.clone();
         network.serve_notifications(move |peer, BlockMessage(bytes)| {
-            receiver.enqueue_message(Channel::Block, peer, bytes);
+            count_if_dropped(receiver.enqueue_bulk_message(&receiver.blocks, peer, bytes));
         });
         let receiver = shared.clone();
         network.serve_notifications(move |peer, BackfillMessage(bytes)| {
-            receiver.enqueue_message(Channel::Backfill, peer, bytes);
+            let is_queued = receiver.enqueue_bulk_message(&receiver.backfill, peer, bytes.clone());
+            count_if_dropped(is_queued);
+            if is_queued {
+                receiver.backfill_requests.record_received_message(peer, &bytes);
+            }
         });
         Self(shared)
     }
@@ -107,59 +132,101 @@ impl Transport {
     pub async fn expire_backfill_requests(self, idle_timeout: Duration) {
         loop {
             let (peer, errors) = self.0.backfill_requests.wait_for_idle_peer(idle_timeout).await;
-            let Some((key, queue)) = self.0.queues.lock().get(&(Channel::Backfill, peer)).cloned() else { continue };
-            for error in errors {
-                queue.send((key.clone(), error.into())).await.ok();
-            }
+            let Some(key) = peer.to_public_key() else { continue };
+            // Each error ends one of the library's requests, whose number is bounded.
+            errors.into_iter().for_each(|error| _ = self.0.backfill.push_message(&key, error, usize::MAX));
         }
     }
 
-    pub fn open_channel(&self, channel: Channel) -> (Outbound, Inbound) {
-        let mut streams = SelectAll::new();
-        for key in self.0.validators.iter() {
-            let (sender, mut receiver) = mpsc::channel(QUEUE_CAPACITY);
-            self.0.queues.lock().insert((channel, key.into()), (key.clone(), sender));
-            streams.push(stream::poll_fn(move |context| receiver.poll_recv(context)).boxed());
+    pub fn open_block_channel(&self) -> (Outbound, Inbox) {
+        (Outbound::new(self.clone(), Channel::Block, None), self.0.blocks.clone())
+    }
+
+    pub fn open_backfill_channel(&self) -> (Outbound, Inbox) {
+        (Outbound::new(self.clone(), Channel::Backfill, None), self.0.backfill.clone())
+    }
+
+    /// Returns the vote, certificate and resolver channels of epoch `number`. Those of earlier epochs get no more messages.
+    pub fn open_epoch_channels(
+        &self,
+        number: u64,
+        validators: &Set<PublicKey>,
+        observers: Option<VoteObservers>,
+    ) -> [(Outbound, Inbox); 3] {
+        let inboxes = std::array::from_fn(|_| Inbox::new(validators.len()));
+        let validators = validators.iter().map(|key| (key.into(), key.clone())).collect();
+        let route = Arc::new(EpochRoute { number, validators, observers, inboxes });
+        let mut routes = self.0.routes.lock();
+        routes.current = Some(route.clone());
+        for (peer, messages) in std::mem::take(&mut routes.early_messages) {
+            for (_, channel, bytes) in messages.into_iter().filter(|&(epoch, ..)| epoch == number) {
+                count_if_dropped(self.0.enqueue_message(&route, channel, peer, bytes));
+            }
         }
-        (Outbound { transport: self.clone(), channel, min_vote_view: 0 }, Inbound(streams))
+        [Channel::Vote, Channel::Certificate, Channel::Resolver].map(|channel| {
+            (Outbound::new(self.clone(), channel, Some(route.clone())), route.inboxes[channel as usize].clone())
+        })
     }
 }
 
 impl Shared {
-    fn is_blocked(&self, peer: NodeId) -> bool {
+    pub fn is_blocked(&self, peer: NodeId) -> bool {
         self.blocked_until.lock().get(&peer).is_some_and(|&until| self.network.runtime().now() < until)
     }
 
-    fn enqueue_message(&self, channel: Channel, peer: NodeId, bytes: Bytes) {
-        let carries_blocks = matches!(channel, Channel::Block | Channel::Backfill);
-        let max_length = MAX_CONTROL_MESSAGE_BYTES + if carries_blocks { MAX_ENTRY_BYTES } else { 0 };
-        if channel == Channel::Vote
-            && bytes.len() <= max_length
-            && self.queues.lock().contains_key(&(channel, peer))
-            && let Ok(vote) = decode_vote(bytes.clone())
-        {
-            self.received_votes.insert_vote(peer, vote, &bytes);
-            self.view_timeouts.lock().record_peer_vote(peer, vote);
+    /// Returns `false` if the message is dropped for another reason than that its epoch has ended.
+    fn route_message(&self, epoch: u64, channel: Channel, peer: NodeId, bytes: Bytes) -> bool {
+        let mut routes = self.routes.lock();
+        if let Some(route) = routes.current.clone().filter(|route| epoch <= route.number) {
+            drop(routes);
+            return epoch < route.number || self.enqueue_message(&route, channel, peer, bytes);
         }
-        let enqueue = |(key, queue): &PeerQueue| {
-            bytes.len() <= max_length && queue.try_send((key.clone(), bytes.clone().into())).is_ok()
-        };
-        if self.is_blocked(peer) || !self.queues.lock().get(&(channel, peer)).is_some_and(enqueue) {
-            metrics::counter!("interlane_log_dropped_messages_total").increment(1);
-        } else if channel == Channel::Backfill {
-            self.backfill_requests.record_received_message(peer, &bytes);
+        if self.network.is_registered(peer) {
+            self.progress.later_epoch_peer.send_replace(Some(peer));
         }
+        let sets = self.peers.read_sets();
+        routes.early_messages.retain(|&sender, _| sets.contains_peer(sender));
+        if sets.contains_peer(peer) {
+            let messages = routes.early_messages.entry(peer).or_default();
+            messages.drain(..(messages.len() + 1).saturating_sub(QUEUE_CAPACITY));
+            messages.push_back((epoch, channel, bytes));
+        }
+        sets.contains_peer(peer)
     }
 
-    /// Returns `false` for a vote below `min_view`, which must not be sent.
-    fn record_vote(&self, bytes: Bytes, min_view: u64) -> std::io::Result<bool> {
-        let vote = decode_vote(bytes)?;
-        self.view_timeouts.lock().record_own_vote(vote);
-        if vote.view < min_view { Ok(false) } else { self.vote_mark.record_vote(vote).map(|()| true) }
+    fn enqueue_message(&self, route: &EpochRoute, channel: Channel, peer: NodeId, bytes: Bytes) -> bool {
+        let Some(key) = route.validators.get(&peer) else { return false };
+        if channel == Channel::Vote
+            && let Some(observers) = &route.observers
+            && let Ok(vote) = decode_vote(bytes.clone())
+        {
+            observers.received_votes.insert_vote(peer, vote, &bytes);
+            observers.view_timeouts.lock().record_peer_vote(peer, vote);
+        }
+        !self.is_blocked(peer) && route.inboxes[channel as usize].push_message(key, bytes, QUEUE_CAPACITY)
+    }
+
+    fn enqueue_bulk_message(&self, inbox: &Inbox, peer: NodeId, bytes: Bytes) -> bool {
+        bytes.len() <= MAX_CONTROL_MESSAGE_BYTES + MAX_ENTRY_BYTES
+            && self.peers.contains_peer(peer)
+            && !self.is_blocked(peer)
+            && peer.to_public_key().is_some_and(|key| inbox.push_message(&key, bytes, QUEUE_CAPACITY))
     }
 }
 
-fn decode_vote(bytes: Bytes) -> std::io::Result<VoteId> {
+fn count_if_dropped(is_accepted: bool) {
+    if !is_accepted {
+        metrics::counter!("interlane_log_dropped_messages_total").increment(1);
+    }
+}
+
+/// Every encoded vote and certificate starts with a tag and its epoch.
+fn peek_epoch(message: &Bytes) -> Option<u64> {
+    let mut remaining = message.clone();
+    u8::read(&mut remaining).and_then(|_| Epoch::read(&mut remaining)).ok().map(Epoch::get)
+}
+
+pub(super) fn decode_vote(bytes: Bytes) -> std::io::Result<VoteId> {
     Ok(VoteId::from(&Vote::<Scheme, Digest>::decode(bytes).map_err(std::io::Error::other)?))
 }
 
@@ -169,18 +236,36 @@ impl std::fmt::Debug for Transport {
     }
 }
 
+/// The library fetches from `latest`, and caches the blocks of `all`.
+fn create_update(index: u64, sets: &PeerSets, own_id: NodeId) -> PeerSetUpdate<PublicKey> {
+    let sources = sets.list_sources();
+    let track_peers = |others: &mut dyn Iterator<Item = &NodeId>| {
+        TrackedPeers::primary(Set::from_iter_dedup(others.chain([&own_id]).filter_map(|id| id.to_public_key())))
+    };
+    let all = track_peers(&mut sources.iter().chain(&sets.candidates));
+    PeerSetUpdate { index, latest: track_peers(&mut sources.iter()), all }
+}
+
 impl p2p::Provider for Transport {
     type PublicKey = PublicKey;
 
-    async fn peer_set(&mut self, index: u64) -> Option<TrackedPeers<PublicKey>> {
-        (index == 0).then(|| self.0.validators.clone().into())
+    /// The library's actors only subscribe.
+    async fn peer_set(&mut self, _index: u64) -> Option<TrackedPeers<PublicKey>> {
+        None
     }
 
     async fn subscribe(&mut self) -> p2p::PeerSetSubscription<PublicKey> {
-        let peers = TrackedPeers::primary(self.0.validators.clone());
         let (sender, receiver) = mpsc::unbounded_channel();
-        sender.send(PeerSetUpdate { index: 0, latest: peers.clone(), all: peers }).ok();
-        self.0.peer_set_senders.lock().push(sender);
+        let (mut sets, own_id) = (self.0.peers.subscribe(), self.0.network.node_id());
+        sender.send(create_update(0, &sets.borrow_and_update(), own_id)).ok();
+        self.0.network.runtime().spawn(async move {
+            for index in 1.. {
+                let update = sets.changed().await.map(|()| create_update(index, &sets.borrow_and_update(), own_id));
+                if !update.is_ok_and(|update| sender.send(update).is_ok()) {
+                    return;
+                }
+            }
+        });
         receiver
     }
 }
@@ -190,101 +275,14 @@ impl p2p::Blocker for Transport {
 
     fn block(&mut self, peer: PublicKey) -> Feedback {
         metrics::counter!("interlane_log_blocked_peers_total").increment(1);
-        self.0.blocked_until.lock().insert((&peer).into(), self.0.network.runtime().now() + BLOCK_DURATION);
+        let (now, mut blocked_until) = (self.0.network.runtime().now(), self.0.blocked_until.lock());
+        blocked_until.retain(|_, until| now < *until);
+        blocked_until.insert((&peer).into(), now + BLOCK_DURATION);
         Feedback::Ok
     }
 
     /// Returns a closed subscription: resolvers skip a blocked peer when [`Outbound`] refuses to send to it.
     fn blocked(&mut self) -> p2p::BlockedSubscription<PublicKey> {
         ring::channel(NonZeroUsize::MIN).1
-    }
-}
-
-/// The sending half of one channel.
-#[derive(Clone)]
-pub(crate) struct Outbound {
-    transport: Transport,
-    channel: Channel,
-    /// Votes in lower views are dropped.
-    pub min_vote_view: u64,
-}
-
-pub(crate) struct AddressedOutbound<'a> {
-    outbound: &'a Outbound,
-    recipients: Vec<PublicKey>,
-}
-
-impl p2p::LimitedSender for Outbound {
-    type PublicKey = PublicKey;
-    type Checked<'a> = AddressedOutbound<'a>;
-
-    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<AddressedOutbound<'_>, SystemTime> {
-        let shared = &self.transport.0;
-        let mut recipients = match recipients {
-            Recipients::All => shared.validators.iter().cloned().collect(),
-            Recipients::Some(keys) => keys,
-            Recipients::One(key) => vec![key],
-        };
-        recipients.retain(|key| NodeId::from(key) != shared.network.node_id() && !shared.is_blocked(key.into()));
-        Ok(AddressedOutbound { outbound: self, recipients })
-    }
-}
-
-impl p2p::CheckedSender for AddressedOutbound<'_> {
-    type PublicKey = PublicKey;
-
-    fn recipients(&self) -> Vec<PublicKey> {
-        self.recipients.clone()
-    }
-
-    fn send(self, message: impl Into<IoBufs> + Send, _priority: bool) -> Unreliable<Feedback> {
-        let shared = &self.outbound.transport.0;
-        let peers: Vec<_> = self.recipients.iter().map(NodeId::from).collect();
-        // A resolver would wait for the answer of a blocked peer, instead of asking another.
-        if peers.is_empty() && matches!(self.outbound.channel, Channel::Resolver | Channel::Backfill) {
-            return Unreliable::Rejected;
-        }
-        let bytes = Bytes::copy_from_slice(message.into().coalesce().as_ref());
-        match self.outbound.channel {
-            Channel::Vote => match shared.record_vote(bytes.clone(), self.outbound.min_vote_view) {
-                Ok(false) => {}
-                Ok(true) => shared.network.broadcast(&peers, &ConsensusMessage::Vote(bytes)),
-                Err(error) => {
-                    tracing::error!(%error, "cannot write the vote mark, so the vote is not sent");
-                    return Unreliable::Rejected;
-                }
-            },
-            Channel::Certificate => shared.network.broadcast(&peers, &ConsensusMessage::Certificate(bytes)),
-            Channel::Resolver => shared.network.broadcast(&peers, &ConsensusMessage::Resolver(bytes)),
-            Channel::Block => shared.network.broadcast(&peers, &BlockMessage(bytes)),
-            Channel::Backfill => {
-                peers.iter().for_each(|&peer| shared.backfill_requests.record_sent_message(peer, &bytes));
-                shared.network.broadcast(&peers, &BackfillMessage(bytes));
-            }
-        }
-        Unreliable::new(Feedback::Ok)
-    }
-}
-
-/// The receiving half of one channel, which reads its peers' queues in turn.
-#[derive(Default)]
-pub(crate) struct Inbound(SelectAll<BoxStream<'static, Message>>);
-
-impl std::fmt::Debug for Inbound {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        formatter.debug_struct("Inbound").finish_non_exhaustive()
-    }
-}
-
-impl p2p::Receiver for Inbound {
-    type Error = commonware_runtime::Error;
-    type PublicKey = PublicKey;
-
-    async fn recv(&mut self) -> Result<Message, Self::Error> {
-        self.0.next().await.ok_or(commonware_runtime::Error::Closed)
-    }
-
-    fn capacity(&self) -> NonZeroUsize {
-        NonZeroUsize::new(self.0.len() * QUEUE_CAPACITY).unwrap_or(NonZeroUsize::MIN)
     }
 }

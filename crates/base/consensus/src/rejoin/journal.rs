@@ -7,13 +7,12 @@ use commonware_consensus::simplex::types::{Artifact, Attributable};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::ReadOptions;
-use commonware_runtime::buffer::paged::CacheRef;
 use commonware_storage::journal::segmented::variable::{self, Journal};
 use interlane_primitives::NodeId;
 
 use super::RejoinGuard;
 use crate::LogError;
-use crate::adapter::JOURNAL_PARTITION;
+use crate::adapter::format_journal_partition;
 use crate::certificate::{Certificate, Scheme};
 use crate::engine::{REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
 use crate::vote_mark::{VoteId, VoteKind};
@@ -33,7 +32,7 @@ impl JournalSummary {
 impl RejoinGuard {
     /// Simplex journals only its own votes, and panics when it replays another validator's.
     fn check_signer(&self, signer_index: u32) -> Result<(), LogError> {
-        let expected = self.network.node_id();
+        let expected = self.engine.network.node_id();
         match self.scheme.participants().iter().nth(signer_index as usize).map(NodeId::from) {
             Some(actual) if actual != expected => Err(LogError::WrongValidator {
                 directory: self.context.blobs().directory().path().into(),
@@ -45,12 +44,12 @@ impl RejoinGuard {
     }
 
     /// Returns the journaled votes, and observes the journaled certificates.
-    pub async fn read_journal(&self, page_cache: CacheRef) -> Result<JournalSummary, LogError> {
+    pub async fn read_journal(&self) -> Result<JournalSummary, LogError> {
         let config = variable::Config {
-            partition: JOURNAL_PARTITION.into(),
+            partition: format_journal_partition(self.epoch.number),
             compression: None,
             codec_config: self.scheme.participants().len(),
-            page_cache,
+            page_cache: self.engine.page_cache.clone(),
             write_buffer: WRITE_BUFFER_BYTES,
         };
         let mut votes = BTreeSet::new();

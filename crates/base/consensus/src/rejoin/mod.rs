@@ -1,13 +1,13 @@
-//! Decides from which view a starting validator may vote.
+//! Decides from which view a starting validator may vote in one epoch.
 //!
 //! The library treats a lost or old journal as the truth, and would sign a second, different vote in an open view.
 //! `journal/decisions/validator-rejoin.md` derives the rules.
 
 mod journal;
+mod later_epochs;
 mod queries;
 mod stop_delay;
 
-use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -15,24 +15,23 @@ use std::time::Duration;
 use bytes::Bytes;
 use commonware_codec::{Decode, Encode};
 use commonware_consensus::simplex::types::{Activity, Vote};
-use commonware_consensus::types::Epoch;
+use commonware_consensus::types::{Epoch, Round, View};
 use commonware_consensus::{Epochable, Reporter, Viewable};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
-use interlane_network::Network;
-use interlane_primitives::NodeId;
+use interlane_primitives::ValidatorEpoch;
 use interlane_wire::Refusal;
-use interlane_wire::log::GetHighestCertificate;
+use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetReceivedVotes};
 
 pub(crate) use self::journal::JournalSummary;
 pub(crate) use self::stop_delay::StopDelay;
-use crate::adapter::{Context, Inbound};
+use crate::adapter::{Context, Inbox};
 use crate::certificate::{Certificate, Finalization, Scheme};
-use crate::engine::Marshal;
-use crate::progress::Progress;
-use crate::vote_mark::{VoteId, VoteKind, VoteMark};
+use crate::engine::{Engine, Marshal};
+use crate::progress::EpochProgress;
+use crate::vote_mark::{MarkedVotes, VoteId, VoteKind};
 
 /// How far a lost vote can be above the highest certificate of a quorum of peers. A proposer votes in view v while it
 /// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
@@ -72,14 +71,18 @@ impl From<&Vote<Scheme, Digest>> for VoteId {
     }
 }
 
+/// Refuses a request about another epoch than `expected`. A node that has left an epoch has deleted what it knew of it.
+pub(crate) fn check_epoch(expected: u64, EpochNumber(actual): EpochNumber) -> Result<(), Refusal> {
+    let create_refusal = || Refusal::Unavailable(format!("the validator is in epoch {expected}, not {actual}"));
+    (expected == actual).then_some(()).ok_or_else(create_refusal)
+}
+
 pub(crate) struct RejoinGuard {
+    pub engine: Arc<Engine>,
+    pub epoch: Arc<ValidatorEpoch>,
     pub context: Context,
-    pub network: Network,
     pub scheme: Scheme,
-    pub vote_mark: Arc<VoteMark>,
-    pub progress: Arc<Progress>,
-    pub stop_delay: Arc<StopDelay>,
-    pub followers: Vec<NodeId>,
+    pub progress: Arc<EpochProgress>,
 }
 
 impl RejoinGuard {
@@ -87,15 +90,25 @@ impl RejoinGuard {
     pub async fn wait_for_voting_start(
         &self,
         journal: &JournalSummary,
-        certificates: &mut Inbound,
+        certificates: &mut Inbox,
         marshal: &mut Marshal,
     ) -> VotingStart {
         let is_forced = self.has_force_request().unwrap_or_else(|error| {
             tracing::error!(%error, "cannot read the request to force a rejoin, so it is ignored");
             false
         });
-        self.progress.is_forced.store(is_forced, Ordering::Relaxed);
-        let marked_votes = self.vote_mark.get_votes();
+        self.engine.progress.is_forced.store(is_forced, Ordering::Relaxed);
+        let marked_votes = match self.engine.vote_mark.get_votes(self.epoch.number) {
+            MarkedVotes::Missing => None,
+            MarkedVotes::Known(votes) => Some(votes),
+            MarkedVotes::Superseded => {
+                tracing::warn!(
+                    epoch = self.epoch.number,
+                    "the key has voted in a later epoch; waiting for its handover"
+                );
+                return self.follow_log(certificates, marshal).await;
+            }
+        };
         let mut known_votes = Vec::from_iter(marked_votes.into_iter().flatten());
         let is_current =
             |votes: &[VoteId]| marked_votes.is_some() && votes.iter().all(|vote| journal.covers_vote(vote));
@@ -105,7 +118,6 @@ impl RejoinGuard {
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
         let start = if is_current(&known_votes) {
-            self.serve_peers(JournalStatus::Current);
             VotingStart::FromJournal
         } else if is_forced {
             self.serve_peers(JournalStatus::Abandoned);
@@ -115,13 +127,28 @@ impl RejoinGuard {
             let floor = self.wait_for_safe_floor(last_voted_view, certificates, marshal).await;
             floor.map_or(VotingStart::FromJournal, VotingStart::AfterFinalization)
         };
-        if let Err(error) = self.vote_mark.accept_copy() {
-            tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
+        if self.engine.handovers.epochs().get_newest().number > self.epoch.number {
+            return self.follow_log(certificates, marshal).await;
         }
+        self.accept_mark_copy();
         if is_forced {
             self.schedule_force_request_removal();
         }
         start
+    }
+
+    fn accept_mark_copy(&self) {
+        if let Err(error) = self.engine.vote_mark.accept_copy() {
+            tracing::warn!(%error, "cannot record the origin of the vote mark, so the next start takes it for a copy");
+        }
+    }
+
+    async fn mark_unknown_votes(&self, view: u64) {
+        let vote = VoteId { view, kind: VoteKind::Unknown };
+        while let Err(error) = self.engine.vote_mark.record_vote(self.epoch.number, vote) {
+            tracing::error!(%error, "cannot write the vote mark");
+            self.context.runtime().sleep(REQUEST_TIMEOUT).await;
+        }
     }
 
     fn has_force_request(&self) -> std::io::Result<bool> {
@@ -132,9 +159,11 @@ impl RejoinGuard {
     /// next start needs it too, and the node can restart by itself to rebuild its data.
     fn schedule_force_request_removal(&self) {
         let last_unsafe_view = self.get_certified_view().unwrap_or(0) + VIEW_MARGIN;
-        let (runtime, mut finalized_view) = (self.context.runtime().clone(), self.progress.finalized_view.subscribe());
+        let last_unsafe_round = Round::new(Epoch::new(self.epoch.number), View::new(last_unsafe_view));
+        let (runtime, mut finalized_round) =
+            (self.context.runtime().clone(), self.engine.progress.finalized_round.subscribe());
         self.context.runtime().spawn(async move {
-            if finalized_view.wait_for(|&view| view >= last_unsafe_view).await.is_err() {
+            if finalized_round.wait_for(|&round| round >= last_unsafe_round).await.is_err() {
                 return;
             }
             let remove_request = || runtime.open_key_directory()?.remove_file(FORCE_REJOIN_FILE);
@@ -145,20 +174,31 @@ impl RejoinGuard {
         });
     }
 
+    /// Refuses other validators' guards, until this node serves them as a member of the epoch.
+    pub fn refuse_peers(&self) {
+        let refusal = Refusal::Unavailable(format!("the node does not vote in epoch {}", self.epoch.number));
+        let (network, other_refusal) = (&self.engine.network, refusal.clone());
+        network.serve_calls(move |_, _: GetHighestCertificate| std::future::ready(Err(refusal.clone())));
+        network.serve_calls(move |_, _: GetReceivedVotes| std::future::ready(Err(other_refusal.clone())));
+    }
+
+    /// Answers other validators' guards as a node whose journal holds all of its votes from now on.
+    pub fn serve_as_voter(&self) {
+        self.serve_peers(JournalStatus::Current);
+    }
+
     /// Answers other validators' guards. A node that may have lost votes knows too little until it has rejoined, and a
-    /// forced peer would take a certificate from it for that of a survivor.
+    /// forced peer would take a certificate from it for that of a survivor. Only epoch 0 starts without vote marks.
     fn serve_peers(&self, status: JournalStatus) {
-        let progress = self.progress.clone();
-        self.network.serve_calls(move |_, GetHighestCertificate| {
+        let (progress, epoch) = (self.progress.clone(), self.epoch.number);
+        self.engine.network.serve_calls(move |_, GetHighestCertificate(requested)| {
             let certificate = progress.highest_certificate.lock().as_ref().map(Encode::encode);
-            let status = if progress.is_voting.load(Ordering::Relaxed) { JournalStatus::Current } else { status };
-            std::future::ready(match status {
+            std::future::ready(check_epoch(epoch, requested).and_then(|()| match status {
                 JournalStatus::Current => Ok(certificate),
-                JournalStatus::Lost { has_voted } if has_voted || certificate.is_some() => {
-                    Err(Refusal::Unavailable("the validator is rejoining".into()))
-                }
-                JournalStatus::Lost { .. } | JournalStatus::Abandoned => Ok(None),
-            })
+                JournalStatus::Lost { has_voted: false } if epoch == 0 && certificate.is_none() => Ok(None),
+                JournalStatus::Abandoned if epoch == 0 => Ok(None),
+                _ => Err(Refusal::Unavailable("the validator is rejoining".into())),
+            }))
         });
     }
 
@@ -167,57 +207,73 @@ impl RejoinGuard {
     async fn wait_for_safe_floor(
         &self,
         last_voted_view: u64,
-        certificates: &mut Inbound,
+        certificates: &mut Inbox,
         marshal: &mut Marshal,
     ) -> Option<Finalization> {
-        let mut peer_query = pin!(self.fetch_certified_view());
-        let certified_view = loop {
-            tokio::select! {
-                biased;
-                view = &mut peer_query => break view,
-                _ = self.receive_finalization(certificates, marshal) => {}
+        let find_floor = async {
+            // The first views of a later epoch get votes before they have any certificate.
+            let certified_view = self.fetch_certified_view().await.or((self.epoch.number > 0).then_some(0));
+            let mut last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
+            if last_unsafe_view == 0 {
+                // Peers that have all lost their data answer as those of a new network do.
+                let votes = self.fetch_followed_votes().await;
+                last_unsafe_view = votes.map(|vote| vote.view + VIEW_MARGIN).max().unwrap_or(0);
             }
+            if self.engine.handovers.epochs().get_newest().number > self.epoch.number {
+                return std::future::pending().await;
+            }
+            self.mark_unknown_votes(last_unsafe_view).await;
+            if last_unsafe_view == 0 {
+                return None;
+            }
+            tracing::warn!(
+                last_unsafe_view,
+                "the consensus journal is missing or old; following the log without voting"
+            );
+            Some(self.wait_for_open_finalization(last_unsafe_view).await)
         };
-        let mut last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
-        if last_unsafe_view == 0 {
-            // Peers that have all lost their data answer as those of a new network do.
-            last_unsafe_view = self.fetch_followed_votes().await.map(|vote| vote.view + VIEW_MARGIN).max().unwrap_or(0);
-        }
-        while let Err(error) = self.vote_mark.record_vote(VoteId { view: last_unsafe_view, kind: VoteKind::Unknown }) {
-            tracing::error!(%error, "cannot write the vote mark");
-            self.context.runtime().sleep(REQUEST_TIMEOUT).await;
-        }
-        if last_unsafe_view == 0 {
-            return None;
-        }
-        tracing::warn!(last_unsafe_view, "the consensus journal is missing or old; following the log without voting");
-        loop {
-            let finalization = self.receive_finalization(certificates, marshal).await;
-            if finalization.view().get() >= last_unsafe_view {
-                return Some(finalization);
-            }
-        }
+        let floor = tokio::select! {
+            biased;
+            floor = find_floor => floor,
+            never = self.follow_log(certificates, marshal) => never,
+        };
+        self.engine.progress.are_later_epochs_unused.store(true, Ordering::Relaxed);
+        floor
     }
 
-    /// Waits for a valid finalization, and passes it to marshal, which fetches the blocks below it.
-    async fn receive_finalization(&self, certificates: &mut Inbound, marshal: &mut Marshal) -> Finalization {
+    /// Passes each new finalization to marshal, which fetches the blocks below it. It never returns.
+    pub async fn follow_log<T>(&self, certificates: &mut Inbox, marshal: &mut Marshal) -> T {
+        let mut finalized_view = View::zero();
         while let Ok((_, bytes)) = certificates.recv().await {
-            let bytes = Bytes::copy_from_slice(bytes.as_ref());
-            if let Some(Certificate::Finalization(finalization)) = self.accept_certificate(bytes) {
-                marshal.report(Activity::Finalization(finalization.clone()));
-                return finalization;
+            // Every validator sends each certificate.
+            let certificate = self.decode_certificate(Bytes::copy_from_slice(bytes.as_ref()));
+            if let Some(certificate) = certificate.filter(|value| value.view() > finalized_view)
+                && self.is_valid_certificate(&certificate)
+            {
+                self.progress.observe_certificate(certificate.clone());
+                if let Certificate::Finalization(finalization) = certificate {
+                    finalized_view = finalization.view();
+                    marshal.report(Activity::Finalization(finalization));
+                }
             }
         }
         std::future::pending().await
     }
 
+    fn decode_certificate(&self, bytes: Bytes) -> Option<Certificate> {
+        Certificate::decode_cfg(bytes, &self.scheme.participants().len()).ok()
+    }
+
+    fn verify_certificate(&self, bytes: Bytes) -> Option<Certificate> {
+        self.decode_certificate(bytes).filter(|certificate| self.is_valid_certificate(certificate))
+    }
+
     fn accept_certificate(&self, bytes: Bytes) -> Option<Certificate> {
-        let certificate = Certificate::decode_cfg(bytes, &self.scheme.participants().len()).ok()?;
-        self.is_valid_certificate(&certificate).then(|| self.progress.observe_certificate(certificate.clone()))?;
-        Some(certificate)
+        self.verify_certificate(bytes).inspect(|certificate| self.progress.observe_certificate(certificate.clone()))
     }
 
     fn is_valid_certificate(&self, certificate: &Certificate) -> bool {
-        certificate.epoch() == Epoch::zero() && certificate.verify(&mut self.context.clone(), &self.scheme, &Sequential)
+        certificate.epoch().get() == self.epoch.number
+            && certificate.verify(&mut self.context.clone(), &self.scheme, &Sequential)
     }
 }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::{Attributable, Vote};
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
@@ -15,9 +15,9 @@ use futures::StreamExt;
 use futures::future::join;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
-use interlane_primitives::{NodeId, get_quorum};
+use interlane_primitives::{LogCertificate, NodeId, codec, get_quorum};
 use interlane_wire::Method;
-use interlane_wire::log::{GetHighestCertificate, GetNewestFinalization, GetReceivedVotes};
+use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetNewestFinalization, GetReceivedVotes};
 use rand::seq::IteratorRandom;
 
 use super::{REQUEST_TIMEOUT, RejoinGuard, VIEW_MARGIN};
@@ -36,7 +36,7 @@ const ATTEMPTS_PER_WARNING: u64 = 200;
 
 impl RejoinGuard {
     fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.scheme.participants().iter().map(NodeId::from).filter(|&peer| peer != self.network.node_id())
+        self.scheme.participants().iter().map(NodeId::from).filter(|&peer| peer != self.engine.network.node_id())
     }
 
     fn get_quorum(&self) -> usize {
@@ -53,12 +53,13 @@ impl RejoinGuard {
     pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
         let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
         let mut queries = FuturesUnordered::from_iter(
-            self.iter_peers().map(|peer| self.query_peer(peer, GetReceivedVotes, check_answer)),
+            self.iter_peers()
+                .map(|peer| self.query_peer(peer, GetReceivedVotes(EpochNumber(self.epoch.number)), check_answer)),
         );
-        let required_count = self.get_quorum() - usize::from(is_forced || !self.vote_mark.is_copy());
+        let required_count = self.get_quorum() - usize::from(is_forced || !self.engine.vote_mark.is_copy());
         let mut votes = queries.by_ref().take(required_count).concat().await;
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
-        let deadline = join(self.context.runtime().sleep(timeout), self.stop_delay.wait_for_end());
+        let deadline = join(self.context.runtime().sleep(timeout), self.engine.stop_delay.wait_for_end());
         let (late_votes, followed_votes) =
             join(queries.take_until(deadline).concat(), self.fetch_followed_votes()).await;
         votes.extend(late_votes);
@@ -74,17 +75,24 @@ impl RejoinGuard {
 
     /// Returns the valid finalizations that registered nodes of other roles have received last.
     async fn fetch_followed_finalizations(&self) -> Vec<Finalization> {
-        let (runtime, mut addresses) = (self.context.runtime(), self.network.get_addresses());
+        let (runtime, mut addresses) = (self.context.runtime(), self.engine.network.get_addresses());
         addresses.retain(|&node, _| self.scheme.participants().iter().all(|key| NodeId::from(key) != node));
         // Dropping this endpoint closes its connections, which the validator has no other use for.
-        let endpoint = Network::new(runtime, self.network.network_id(), self.network.key().clone());
+        let endpoint = Network::new(runtime, self.engine.network.network_id(), self.engine.network.key().clone());
         endpoint.set_addresses(&addresses);
         let followers = addresses.into_keys().choose_multiple(&mut runtime.create_rng(), MAX_QUERIED_FOLLOWERS);
-        self.stop_delay.start_timer();
+        self.engine.stop_delay.start_timer();
         let (endpoint, mut answers) = (&endpoint, Vec::new());
         let call_follower = |node, timeout, delay| async move {
             runtime.sleep(delay).await;
-            (node, endpoint.call(node, &GetNewestFinalization, timeout).await)
+            let answer = endpoint.call(node, &GetNewestFinalization, timeout).await;
+            let certificate =
+                answer.iter().flatten().find_map(|(_, bytes)| codec::decode::<LogCertificate>(bytes).ok());
+            if certificate.is_some_and(|certificate| certificate.epoch > self.epoch.number) {
+                // A valid handover ends this epoch, and with it the guard.
+                runtime.timeout(timeout, self.engine.handovers.fetch_from(endpoint, node)).await.ok();
+            }
+            (node, answer)
         };
         let mut calls = FuturesUnordered::from_iter(
             followers.into_iter().map(|node| call_follower(node, FOLLOWER_TIMEOUT, Duration::ZERO)),
@@ -92,7 +100,7 @@ impl RejoinGuard {
         while let Some((node, answer)) = calls.next().await {
             match answer {
                 Ok(answer) => answers.extend(answer),
-                Err(_) if self.followers.contains(&node) && self.stop_delay.is_running() => {
+                Err(_) if self.engine.config.followers.contains(&node) && self.engine.stop_delay.is_running() => {
                     calls.push(call_follower(node, REQUEST_TIMEOUT, RETRY_DELAY));
                 }
                 Err(_) => {}
@@ -100,13 +108,13 @@ impl RejoinGuard {
         }
         let decoded = answers
             .into_iter()
-            .filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.scheme.participants().len()));
+            .filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.engine.handovers.epochs()));
         decoded.filter(|value| self.is_valid_certificate(&Certificate::Finalization(value.clone()))).collect()
     }
 
     fn is_own_key(&self, signer: Participant) -> bool {
         let key = self.scheme.participants().iter().nth(signer.get() as usize);
-        key.is_some_and(|key| NodeId::from(key) == self.network.node_id())
+        key.is_some_and(|key| NodeId::from(key) == self.engine.network.node_id())
     }
 
     fn verify_own_vote(&self, bytes: Bytes) -> Option<VoteId> {
@@ -116,7 +124,8 @@ impl RejoinGuard {
             Vote::Nullify(vote) => (vote.signer(), vote.verify::<_, Digest>(rng, &self.scheme, &Sequential)),
             Vote::Finalize(vote) => (vote.signer(), vote.verify(rng, &self.scheme, &Sequential)),
         };
-        (is_valid && self.is_own_key(signer_index)).then(|| VoteId::from(&vote))
+        (is_valid && vote.epoch().get() == self.epoch.number && self.is_own_key(signer_index))
+            .then(|| VoteId::from(&vote))
     }
 
     /// Returns the highest certified view that this node and a quorum of the other validators know.
@@ -126,7 +135,22 @@ impl RejoinGuard {
         self.get_certified_view()
     }
 
-    /// Returns the highest view that the other validators know to be certified, once f+1 have answered with a certificate.
+    /// Returns the highest certified view that a quorum knows, which includes this node if it is a validator. Unlike
+    /// [`Self::fetch_certified_view`], it leaves the record of a running voter alone.
+    pub(super) async fn fetch_quorum_view(&self) -> u64 {
+        let check_answer = |answer: Result<Option<Bytes>, NetworkError>| {
+            let Some(bytes) = answer.map_err(|error| error.to_string())? else { return Ok(0) };
+            Ok(self.verify_certificate(bytes).ok_or("invalid certificate")?.view().get())
+        };
+        let request = GetHighestCertificate(EpochNumber(self.epoch.number));
+        let queries = FuturesUnordered::from_iter(
+            self.iter_peers().map(|peer| self.query_peer(peer, request.clone(), check_answer)),
+        );
+        let views = queries.take(self.get_quorum() - usize::from(self.scheme.me().is_some()));
+        views.fold(self.get_certified_view().unwrap_or(0), |highest, view| ready(highest.max(view))).await
+    }
+
+    /// Returns the highest view that the other validators know to be certified, once f+1 survivors have answered.
     ///
     /// Every quorum has one of those, so if they are all correct, no later view is final. A view that is too low for
     /// `own_votes`, or for a follower's finalization, proves that one of them lies or has old data.
@@ -140,7 +164,7 @@ impl RejoinGuard {
             let finalizations = self.fetch_followed_finalizations().await;
             min_view = finalizations.iter().map(|value| value.view().get()).fold(min_view, u64::max);
             let queries = FuturesUnordered::from_iter(self.iter_peers().map(|peer| self.fetch_certificate(peer)));
-            let mut survivors = queries.filter(|&has_certificate| ready(has_certificate));
+            let mut survivors = queries.filter(|&is_survivor| ready(is_survivor));
             let actual = survivors.by_ref().take(expected).take_until(start_timeout()).count().await;
             if actual < expected {
                 tracing::error!(expected, actual, "too few validators have kept their journals to force a rejoin");
@@ -157,13 +181,14 @@ impl RejoinGuard {
         }
     }
 
-    /// Observes the highest certificate of `peer`, and returns whether it has one.
+    /// Observes the highest certificate of `peer`, and returns whether it has kept its journal. In epoch 0 a peer
+    /// without a certificate may have lost it; in later ones such a peer does not answer.
     async fn fetch_certificate(&self, peer: NodeId) -> bool {
         let check_answer = |answer: Result<_, NetworkError>| match answer.map_err(|error| error.to_string())? {
             Some(bytes) => self.accept_certificate(bytes).map(|_| true).ok_or_else(|| "invalid certificate".into()),
-            None => Ok(false),
+            None => Ok(self.epoch.number > 0),
         };
-        self.query_peer(peer, GetHighestCertificate, check_answer).await
+        self.query_peer(peer, GetHighestCertificate(EpochNumber(self.epoch.number)), check_answer).await
     }
 
     /// Repeats `request` until `check_answer` accepts the result.
@@ -176,7 +201,7 @@ impl RejoinGuard {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let answer = self.network.call(peer, &request, REQUEST_TIMEOUT).await;
+            let answer = self.engine.network.call(peer, &request, REQUEST_TIMEOUT).await;
             match check_answer(answer) {
                 Ok(value) => return value,
                 Err(cause) if attempt_count % ATTEMPTS_PER_WARNING == 0 => {

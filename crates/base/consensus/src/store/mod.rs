@@ -37,6 +37,8 @@ const ENTRY_COST_BYTES: usize = 4096;
 /// This much of the newest part of the log is checked before the validator starts, and the rest by the scan.
 const START_CHECK_BYTES: usize = 16 << 20;
 const SCAN_STEP_BYTES: usize = 256 << 10;
+/// A certificate names its signers by 16-bit indexes, in an epoch of any size.
+const MAX_SIGNER_COUNT: usize = 1 << 16;
 
 /// Returns whether the data directory holds no log, or one from which nothing has been pruned or skipped.
 pub fn has_unpruned_log(data_directory: &Directory) -> io::Result<bool> {
@@ -69,11 +71,11 @@ pub(crate) struct EntryStore {
 
 impl EntryStore {
     /// Opens the store in `directory`. The entries up to `min_pruned_index` count as pruned.
-    pub fn open(directory: Directory, validator_count: usize, min_pruned_index: u64) -> io::Result<Self> {
+    pub fn open(directory: Directory, min_pruned_index: u64) -> io::Result<Self> {
         let recorded_index: Option<u64> = directory.read_manifest(PRUNED_INDEX_MANIFEST)?;
         let store = Self {
             entries: Archive::open(&directory, (), true)?,
-            certificates: Archive::open(&directory, validator_count, false)?,
+            certificates: Archive::open(&directory, MAX_SIGNER_COUNT, false)?,
             directory,
             recorded_pruned_index: Mutex::new(recorded_index),
             pruned_index: recorded_index.unwrap_or(0).into(),
@@ -150,11 +152,11 @@ impl EntryStore {
     }
 
     /// Returns the unverified values that an earlier release has cut from the archives, if it has. It blocks on the disk.
-    pub fn read_truncated_values(&self, validator_count: usize) -> io::Result<Option<(Vec<Entry>, Vec<Finalization>)>> {
+    pub fn read_truncated_values(&self) -> io::Result<Option<(Vec<Entry>, Vec<Finalization>)>> {
         if !self.directory.contains_entry(TRUNCATED_DIRECTORY)? {
             return Ok(None);
         }
-        let certificates = read_truncated_values(&self.directory, &validator_count)?;
+        let certificates = read_truncated_values(&self.directory, &MAX_SIGNER_COUNT)?;
         Ok(Some((read_truncated_values(&self.directory, &())?, certificates)))
     }
 
