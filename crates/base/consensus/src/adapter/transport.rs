@@ -238,12 +238,13 @@ impl std::fmt::Debug for Transport {
 
 /// The library fetches from `latest`, and caches the blocks of `all`.
 fn create_update(index: u64, sets: &PeerSets, own_id: NodeId) -> PeerSetUpdate<PublicKey> {
-    let sources = sets.list_sources();
-    let track_peers = |others: &mut dyn Iterator<Item = &NodeId>| {
-        TrackedPeers::primary(Set::from_iter_dedup(others.chain([&own_id]).filter_map(|id| id.to_public_key())))
+    let track_peers = |others: &[NodeId]| {
+        TrackedPeers::primary(Set::from_iter_dedup(others.iter().chain([&own_id]).filter_map(|id| id.to_public_key())))
     };
-    let all = track_peers(&mut sources.iter().chain(&sets.candidates));
-    PeerSetUpdate { index, latest: track_peers(&mut sources.iter()), all }
+    let mut peers = sets.list_sources();
+    let latest = track_peers(&peers);
+    peers.extend(&sets.candidates);
+    PeerSetUpdate { index, latest, all: track_peers(&peers) }
 }
 
 impl p2p::Provider for Transport {

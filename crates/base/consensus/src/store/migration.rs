@@ -112,7 +112,7 @@ mod tests {
             }
             let directory = context.blobs().directory();
             for (kind, start) in [("keys", 0_u64), ("values", 0), ("keys", 1024), ("values", 1024)] {
-                let file = context.blobs().open_journal_file(kind, &start.to_be_bytes()).unwrap();
+                let file = context.blobs().open_journal_file(0, kind, &start.to_be_bytes()).unwrap();
                 let mut bytes = file.read_at(0, file.get_length().unwrap() as usize).unwrap().to_vec();
                 bytes[1030] ^= u8::from((kind, start) == ("keys", 0));
                 directory.write_file(&format_file_name(Entry::ARCHIVE_NAME, kind, start), &bytes).unwrap();

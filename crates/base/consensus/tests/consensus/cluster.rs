@@ -1,4 +1,4 @@
-//! Four simulated replicas of a log, with a check of every vote that they send.
+//! Simulated replicas of a log, four at first, with a check of every vote that they send.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -6,15 +6,17 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use commonware_codec::DecodeExt;
-use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::Vote;
+use commonware_consensus::{Epochable, Viewable};
 use commonware_cryptography::sha256::Digest;
 use futures::StreamExt;
 use futures::future::BoxFuture;
 use interlane_consensus::{Ancestry, Application, Config, Log};
 use interlane_network::{Direction, Network};
-use interlane_primitives::{Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey};
+use interlane_primitives::{
+    Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey, ValidatorEpoch, codec,
+};
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::log::{ConsensusMessage, GetNewestFinalization};
@@ -25,18 +27,29 @@ use tokio::sync::watch;
 pub const BLOCK_TIME: Duration = Duration::from_millis(50);
 pub const TIMEOUT: Duration = Duration::from_secs(60);
 pub const HOSTS: [&str; 4] = ["replica-0", "replica-1", "replica-2", "replica-3"];
+/// The validators of the genesis, and the replicas that can join them.
+pub const REPLICA_COUNT: usize = 8;
 pub const FOLLOWER_HOST: &str = "follower";
+
+pub fn format_host(replica: usize) -> String {
+    format!("replica-{replica}")
+}
+
+/// The validators of each epoch after the first. An entry ends its epoch if the next one is listed.
+type PlannedEpochs = Arc<Mutex<Vec<Vec<NodeId>>>>;
 
 fn get_follower_key() -> NodeKey {
     NodeKey::from_secret([9; 32])
 }
 
-/// Proposes blocks that differ in their timestamps. A header's `height` is the index of its proposer.
+/// Proposes blocks that differ in their timestamps. A header's `height` is the index of its proposer, and its
+/// `epoch.number` that of its validator epoch.
 struct PaddedBlocks {
     padding_bytes: Arc<AtomicUsize>,
     build_duration: Arc<Mutex<Duration>>,
     runtime: Runtime,
     index: usize,
+    planned_epochs: PlannedEpochs,
     proposer: watch::Sender<usize>,
 }
 
@@ -57,16 +70,21 @@ impl Application for PaddedBlocks {
             self.proposer.send_replace(self.index);
             let build_duration = *self.build_duration.lock();
             self.runtime.sleep(BLOCK_TIME + build_duration).await;
-            Some(create_block(
-                Header {
-                    log_index: parent.header.log_index + 1,
-                    log_parent_hash: parent.header.compute_hash(),
-                    timestamp_ms: self.runtime.get_unix_time_ms(),
-                    height: self.index as u64,
-                    ..Header::default()
-                },
-                self.padding_bytes.load(Ordering::Relaxed),
-            ))
+            let mut header = Header {
+                log_index: parent.header.log_index + 1,
+                log_parent_hash: parent.header.compute_hash(),
+                timestamp_ms: self.runtime.get_unix_time_ms(),
+                height: self.index as u64,
+                ..Header::default()
+            };
+            let number = parent.header.decode_next_epoch().map_or(parent.header.epoch.number, |epoch| epoch.number);
+            header.epoch.number = number;
+            if let Some(validators) = self.planned_epochs.lock().get(number as usize).cloned() {
+                let first_log_index = header.log_index + 1;
+                let next = ValidatorEpoch { number: number + 1, first_log_index, validators, ..Default::default() };
+                header.rules.added_fields = codec::encode(&next).into();
+            }
+            Some(create_block(header, self.padding_bytes.load(Ordering::Relaxed)))
         })
     }
 
@@ -75,8 +93,10 @@ impl Application for PaddedBlocks {
     }
 }
 
-/// The votes of each replica in each view.
-type SentVotes = BTreeMap<(usize, u64), Vec<Vote<Scheme, Digest>>>;
+/// The votes of each replica in each epoch and view.
+type SentVotes = BTreeMap<(usize, u64, u64), Vec<Vote<Scheme, Digest>>>;
+
+type VoteFilter = fn(&Vote<Scheme, Digest>) -> bool;
 
 pub struct Cluster {
     pub simulation: Simulation,
@@ -88,13 +108,17 @@ pub struct Cluster {
     pub padding_bytes: Arc<AtomicUsize>,
     /// How long a proposal takes after its turn has come.
     pub build_duration: Arc<Mutex<Duration>>,
+    /// Selects the votes that no replica receives.
+    pub is_vote_dropped: Arc<Mutex<VoteFilter>>,
     keys: Vec<NodeKey>,
+    planned_epochs: PlannedEpochs,
+    candidates: Vec<NodeId>,
     votes: Arc<Mutex<SentVotes>>,
 }
 
 impl Cluster {
     pub async fn start(simulation: Simulation) -> Self {
-        let keys = (1..=4).map(|byte| NodeKey::from_secret([byte; 32])).collect();
+        let keys = (1..=REPLICA_COUNT as u8).map(|byte| NodeKey::from_secret([byte; 32])).collect();
         let mut cluster = Self {
             simulation,
             logs: BTreeMap::new(),
@@ -102,7 +126,10 @@ impl Cluster {
             proposer: watch::Sender::new(0),
             padding_bytes: Arc::default(),
             build_duration: Arc::default(),
+            is_vote_dropped: Arc::new(Mutex::new(|_| false)),
             keys,
+            planned_epochs: Arc::default(),
+            candidates: Vec::new(),
             votes: Arc::default(),
         };
         for index in 0..4 {
@@ -130,15 +157,42 @@ impl Cluster {
     }
 
     pub fn list_validators(&self) -> Vec<NodeId> {
-        self.keys.iter().map(NodeKey::id).collect()
+        self.list_ids(&[0, 1, 2, 3])
+    }
+
+    fn list_ids(&self, replicas: &[usize]) -> Vec<NodeId> {
+        replicas.iter().map(|&replica| self.keys[replica].id()).collect()
+    }
+
+    /// Lets `replicas` follow the log, as a pending change does.
+    pub fn set_candidates(&mut self, replicas: &[usize]) {
+        self.candidates = self.list_ids(replicas);
+        self.logs.values().for_each(|log| log.set_candidates(&self.candidates));
+    }
+
+    /// Has the next proposal of the newest planned epoch hand over to `replicas`, and returns the new epoch's number.
+    pub fn plan_handover(&self, replicas: &[usize]) -> u64 {
+        let mut planned_epochs = self.planned_epochs.lock();
+        planned_epochs.push(self.list_ids(replicas));
+        planned_epochs.len() as u64
+    }
+
+    /// Has proposals omit the newest planned handover. One that is already proposed may still be committed.
+    pub fn cancel_handover(&self) {
+        self.planned_epochs.lock().pop();
+    }
+
+    /// Returns whether `replica` has sent a vote in `epoch`.
+    pub fn has_voted(&self, replica: usize, epoch: u64) -> bool {
+        self.votes.lock().range((replica, epoch, 0)..(replica, epoch + 1, 0)).next().is_some()
     }
 
     pub async fn start_replica(&mut self, index: usize) {
-        let runtime = self.simulation.start_process(HOSTS[index]);
+        let runtime = self.simulation.start_process(&format_host(index));
         let network = Network::new(&runtime, NetworkId::default(), self.keys[index].clone());
-        self.keys.iter().zip(HOSTS).for_each(|(key, host)| network.set_address(key.id(), host));
+        self.keys.iter().enumerate().for_each(|(index, key)| network.set_address(key.id(), &format_host(index)));
         network.set_address(get_follower_key().id(), FOLLOWER_HOST);
-        network.listen(HOSTS[index]).unwrap();
+        network.listen(&format_host(index)).unwrap();
         let votes = self.votes.clone();
         network.intercept_requests(Direction::Outgoing, move |_, message: ConsensusMessage| {
             if let ConsensusMessage::Vote(bytes) = &message {
@@ -146,8 +200,17 @@ impl Cluster {
             }
             Some(message)
         });
+        let is_vote_dropped = self.is_vote_dropped.clone();
+        network.intercept_requests(Direction::Incoming, move |_, message: ConsensusMessage| match &message {
+            ConsensusMessage::Vote(bytes)
+                if Vote::decode(bytes.clone()).is_ok_and(|vote| is_vote_dropped.lock()(&vote)) =>
+            {
+                None
+            }
+            _ => Some(message),
+        });
         let config = Config {
-            validators: self.list_validators(),
+            genesis_epoch: ValidatorEpoch { validators: self.list_validators(), ..ValidatorEpoch::default() },
             followers: vec![get_follower_key().id()],
             genesis_block: create_block(Header::default(), 0),
             block_time: BLOCK_TIME,
@@ -160,9 +223,11 @@ impl Cluster {
             build_duration: self.build_duration.clone(),
             runtime,
             index,
+            planned_epochs: self.planned_epochs.clone(),
             proposer: self.proposer.clone(),
         });
         self.logs.insert(index, Log::start(&network, config, application).await.unwrap());
+        self.logs[&index].set_candidates(&self.candidates);
         self.networks.insert(index, network);
     }
 
@@ -197,7 +262,7 @@ impl Cluster {
 }
 
 fn record_vote(votes: &mut SentVotes, replica: usize, vote: Vote<Scheme, Digest>) {
-    let earlier_votes = votes.entry((replica, vote.view().get())).or_default();
+    let earlier_votes = votes.entry((replica, vote.epoch().get(), vote.view().get())).or_default();
     for earlier in earlier_votes.iter() {
         let is_conflict = match (earlier, &vote) {
             (Vote::Notarize(left), Vote::Notarize(right)) => left.proposal != right.proposal,
@@ -205,7 +270,12 @@ fn record_vote(votes: &mut SentVotes, replica: usize, vote: Vote<Scheme, Digest>
             (Vote::Nullify(_), Vote::Finalize(_)) | (Vote::Finalize(_), Vote::Nullify(_)) => true,
             _ => false,
         };
-        assert!(!is_conflict, "replica {replica} sent conflicting votes in view {}", vote.view());
+        assert!(
+            !is_conflict,
+            "replica {replica} sent conflicting votes in view {} of epoch {}",
+            vote.view(),
+            vote.epoch()
+        );
     }
     earlier_votes.push(vote);
 }

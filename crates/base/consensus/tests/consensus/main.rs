@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod cluster;
+mod handovers;
 mod rejoin;
 mod slow_views;
 
@@ -243,7 +244,12 @@ async fn assert_survives_restart(cluster: &mut Cluster, committed: &Header) {
 }
 
 fn request_forced_rejoin(simulation: &Simulation, index: usize) {
-    simulation.start_process(HOSTS[index]).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
+    simulation
+        .start_process(&cluster::format_host(index))
+        .open_key_directory()
+        .unwrap()
+        .write_file("force-rejoin", b"")
+        .unwrap();
 }
 
 #[test]

@@ -281,7 +281,8 @@ fn force_rejoin_with_lying_survivor(evidence: Evidence) {
     Simulation::run(14, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         let (liar, image) = (cluster.networks[&2].node_id(), simulation.copy_disk(HOSTS[0]));
-        let old_certificate = cluster.networks[&0].call(liar, &GetHighestCertificate, TIMEOUT).await.unwrap();
+        let old_certificate =
+            cluster.networks[&0].call(liar, &GetHighestCertificate(Default::default()), TIMEOUT).await.unwrap();
         simulation.kill_process(HOSTS[3]);
         cluster.read_header(2, cluster.logs[&2].get_tip_index() + 20).await;
         if evidence == Evidence::Follower {

@@ -51,7 +51,7 @@ fn a_peer_that_repeats_the_query_of_its_start_does_not_keep_the_timeouts_short()
         let (network, validators) = (cluster.networks[&0].clone(), cluster.list_validators());
         cluster.networks[&0].runtime().spawn(async move {
             for &peer in validators[1..].iter().cycle() {
-                network.call(peer, &GetReceivedVotes, Duration::from_secs(1)).await.ok();
+                network.call(peer, &GetReceivedVotes(Default::default()), Duration::from_secs(1)).await.ok();
                 network.runtime().sleep(Duration::from_millis(50)).await;
             }
         });
