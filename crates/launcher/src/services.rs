@@ -88,6 +88,9 @@ impl Services {
         if has_chains(role) {
             services.rollup = Some(start_chains(setup)?);
         }
+        if let (Some(validator), Some(rollup)) = (&services.validator, services.rollup.clone()) {
+            validator.start_readiness_signals(move || check_chains_ready(&rollup, false).is_ok());
+        }
         if role == Role::Relayer {
             let relayer = interlane_relayer::start(&network, genesis, settings.relayer);
             services.relayer = Some(relayer.map_err(NodeError::for_component("the relayer"))?);

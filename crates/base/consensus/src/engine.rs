@@ -228,13 +228,13 @@ impl Engine {
     /// asked too.
     async fn fetch_previous_entries(&self, epoch: &ValidatorEpoch, mut marshal: Marshal) {
         let Some(Handover { header, certificate }) = self.find_handover(epoch) else { return };
-        let (epochs, mut tip_index) = (self.handovers.epochs(), self.progress.tip_index.subscribe());
+        let (epochs, tip_index) = (self.handovers.epochs(), &self.progress.tip_index);
         if *tip_index.borrow() < epoch.first_log_index {
             self.transfer.peers.set_validators(epoch, &epochs.find_epoch(header.log_index).validators);
             if let Some(finalization) = decode_finalization(header.compute_hash(), &certificate, epochs) {
                 marshal.report(Activity::Finalization(finalization));
             }
-            drop(tip_index.wait_for(|&index| index >= epoch.first_log_index).await);
+            tip_index.wait_until(|&index| index >= epoch.first_log_index).await;
         }
         self.transfer.peers.set_validators(epoch, &[]);
     }

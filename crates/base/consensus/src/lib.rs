@@ -224,13 +224,12 @@ impl Log {
 
     /// Waits for entry `index`. It never comes if every validator has pruned it.
     pub async fn wait_for_entry(&self, index: u64) -> CommittedEntry {
-        let mut tip_index = self.progress.tip_index.subscribe();
         loop {
-            let is_committed = *tip_index.borrow_and_update() >= index;
+            let (change, is_committed) = (self.progress.tip_index.wait_for_change(), self.get_tip_index() >= index);
             if is_committed && let Some(entry) = self.get_entry(index).await {
                 return entry;
             }
-            tip_index.changed().await.expect("the handle owns the sender");
+            change.await;
         }
     }
 
@@ -264,12 +263,8 @@ impl Log {
         self.transfer.peers.set_candidates(candidates);
     }
 
-    /// Returns the other validators of the newest epoch and, until it has an entry, those of the previous one.
-    pub fn list_peers(&self) -> Vec<NodeId> {
-        self.transfer.peers.list_sources()
-    }
-
-    /// Returns whether `node` is in [`Self::list_peers`] or a candidate.
+    /// Returns whether `node` is another validator or a candidate. Until the newest epoch has an entry, the validators of
+    /// the previous one count too.
     pub fn is_replica(&self, node: NodeId) -> bool {
         self.transfer.peers.contains_peer(node)
     }

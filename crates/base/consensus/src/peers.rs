@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use interlane_primitives::{NodeId, ValidatorEpoch, get_quorum};
-use interlane_runtime::{Runtime, Task};
-use tokio::sync::watch;
+use interlane_runtime::{Runtime, Task, Watch};
 
 /// No set holds this node.
 #[derive(Clone, Default, PartialEq, Eq)]
@@ -34,16 +33,16 @@ impl PeerSets {
 #[derive(Clone)]
 pub(crate) struct Peers {
     own_id: NodeId,
-    sets: watch::Sender<PeerSets>,
+    sets: Watch<PeerSets>,
 }
 
 impl Peers {
     pub fn new(own_id: NodeId) -> Self {
-        Self { own_id, sets: watch::Sender::default() }
+        Self { own_id, sets: Watch::default() }
     }
 
     /// Returns the current sets. Changes wait until the guard is dropped.
-    pub fn read_sets(&self) -> watch::Ref<'_, PeerSets> {
+    pub fn read_sets(&self) -> impl std::ops::Deref<Target = PeerSets> {
         self.sets.borrow()
     }
 
@@ -55,8 +54,17 @@ impl Peers {
         self.read_sets().contains_peer(peer)
     }
 
-    pub fn subscribe(&self) -> watch::Receiver<PeerSets> {
-        self.sets.subscribe()
+    /// Calls `observe` now and after each change.
+    pub fn observe_sets(&self, runtime: &Runtime, mut observe: impl FnMut(PeerSets) + Send + 'static) {
+        let (sets, mut observed) = (self.sets.clone(), self.read_sets().clone());
+        observe(observed.clone());
+        runtime.spawn(async move {
+            loop {
+                sets.wait_until(|current| *current != observed).await;
+                observed = sets.borrow().clone();
+                observe(observed.clone());
+            }
+        });
     }
 
     fn collect_others(&self, nodes: &[NodeId]) -> BTreeSet<NodeId> {
@@ -72,7 +80,7 @@ impl Peers {
 
     pub fn set_candidates(&self, candidates: &[NodeId]) {
         let candidates = self.collect_others(candidates);
-        self.sets.send_if_modified(|sets| std::mem::replace(&mut sets.candidates, candidates) != sets.candidates);
+        self.sets.send_modify(|sets| sets.candidates = candidates);
     }
 
     /// Runs the future of `create_task` for each source, until that peer stops being one.
@@ -80,18 +88,12 @@ impl Peers {
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let (spawner, mut sets) = (runtime.clone(), self.subscribe());
-        runtime.spawn(async move {
-            let mut tasks = BTreeMap::<NodeId, Task>::new();
-            loop {
-                let sources = sets.borrow_and_update().list_sources();
-                tasks.retain(|peer, _| sources.contains(peer));
-                for peer in sources {
-                    tasks.entry(peer).or_insert_with(|| spawner.spawn(create_task(peer)).abort_on_drop());
-                }
-                if sets.changed().await.is_err() {
-                    return;
-                }
+        let (spawner, mut tasks) = (runtime.clone(), BTreeMap::<NodeId, Task>::new());
+        self.observe_sets(runtime, move |sets| {
+            let sources = sets.list_sources();
+            tasks.retain(|peer, _| sources.contains(peer));
+            for peer in sources {
+                tasks.entry(peer).or_insert_with(|| spawner.spawn(create_task(peer)).abort_on_drop());
             }
         });
     }

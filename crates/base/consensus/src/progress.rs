@@ -12,8 +12,9 @@ use commonware_cryptography::sha256::Digest;
 use commonware_utils::Acknowledgement;
 use commonware_utils::acknowledgement::Exact;
 use interlane_primitives::{Header, NodeId};
+use interlane_runtime::Watch;
 use parking_lot::Mutex;
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
@@ -28,17 +29,17 @@ const ACKNOWLEDGEMENT_BATCH_SIZE: usize = 4;
 #[derive(Default)]
 pub(crate) struct Progress {
     /// The highest index that is known to be committed. It is also signalled whenever an entry has been stored.
-    pub tip_index: watch::Sender<u64>,
+    pub tip_index: Watch<u64>,
     /// Marshal has been told that the entries up to this index are processed, and prunes none above it.
     pub acknowledged_index: AtomicU64,
     /// The epoch and view of the newest finalization that marshal has reported as the tip.
-    pub finalized_round: watch::Sender<Round>,
+    pub finalized_round: Watch<Round>,
     /// The index of the newest entry that ends its epoch, among those that marshal has stored since the start.
     epoch_end_index: AtomicU64,
     /// Signalled when that entry becomes the tip.
     pub epoch_end_signal: Notify,
     /// The last sender of a message whose epoch this node has not entered.
-    pub later_epoch_peer: watch::Sender<Option<NodeId>>,
+    pub later_epoch_peer: Watch<Option<NodeId>>,
     /// Whether the key is known to have voted in no epoch after the one that this process is in.
     pub are_later_epochs_unused: AtomicBool,
     pub is_voting: AtomicBool,

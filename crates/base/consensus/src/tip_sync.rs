@@ -87,9 +87,9 @@ async fn record_committed_handovers(transfer: Arc<EntryTransfer>) {
 /// Asks a peer for its handovers as soon as it has sent a message of a later epoch.
 async fn fetch_announced_handovers(transfer: Arc<EntryTransfer>) {
     let EntryTransfer { network, handovers, progress, .. } = &*transfer;
-    let mut senders = progress.later_epoch_peer.subscribe();
-    while senders.changed().await.is_ok() {
-        let Some(peer) = *senders.borrow_and_update() else { continue };
+    loop {
+        progress.later_epoch_peer.wait_for_change().await;
+        let Some(peer) = *progress.later_epoch_peer.borrow() else { continue };
         let (handovers, endpoint) = (handovers.clone(), network.clone());
         // A peer that does not answer must not delay the request to the next one.
         network.runtime().spawn(async move { handovers.fetch_from(&endpoint, peer).await });

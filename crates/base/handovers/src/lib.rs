@@ -10,10 +10,9 @@ use std::time::Duration;
 use borsh::BorshDeserialize;
 use interlane_network::Network;
 use interlane_primitives::{CertificateError, Handover, NodeId, ValidatorEpoch, ValidatorEpochs, codec};
-use interlane_runtime::{Directory, Runtime};
+use interlane_runtime::{Directory, Runtime, Watch};
 use interlane_wire::log::{GetHandovers, MAX_HANDOVERS};
 use parking_lot::Mutex;
-use tokio::sync::watch;
 
 /// The encoded handovers, in order. Their certificates stand in for checksums.
 const FILE_NAME: &str = "handovers.v1";
@@ -31,7 +30,8 @@ struct StoredPrefix {
 struct Shared {
     runtime: Runtime,
     epochs: ValidatorEpochs,
-    newest_number: watch::Sender<u64>,
+    /// Signalled when `epochs` has grown.
+    growth: Watch<()>,
     /// A client has no key directory.
     directory: Option<Directory>,
     stored: Mutex<StoredPrefix>,
@@ -52,9 +52,9 @@ impl Handovers {
             network.serve_calls(move |_, GetHandovers { first_epoch }| {
                 std::future::ready(Ok(served.list_handovers(first_epoch, MAX_HANDOVERS)))
             });
-            let newest_number = watch::Sender::new(stored.handover_count);
+            let growth = Watch::default();
             let shared =
-                Arc::new(Shared { runtime: runtime.clone(), epochs, newest_number, directory, stored: stored.into() });
+                Arc::new(Shared { runtime: runtime.clone(), epochs, growth, directory, stored: stored.into() });
             runtime.spawn(store_new_handovers(runtime.clone(), Arc::downgrade(&shared)));
             shared
         }))
@@ -67,20 +67,12 @@ impl Handovers {
 
     /// Verifies and adds `handover`, whose predecessor must be known.
     pub fn add_handover(&self, handover: &Handover) -> Result<(), CertificateError> {
-        self.0.epochs.add_handover(handover).inspect(|()| self.announce_newest_epoch())
-    }
-
-    fn announce_newest_epoch(&self) {
-        self.0.newest_number.send_if_modified(|number| {
-            let newest_number = self.0.epochs.get_newest().number;
-            std::mem::replace(number, newest_number) != newest_number
-        });
+        self.0.epochs.add_handover(handover).inspect(|()| self.0.growth.send_replace(()))
     }
 
     /// Waits until an epoch after `number` is known.
     pub async fn wait_for_later_epoch(&self, number: u64) {
-        self.announce_newest_epoch();
-        self.0.newest_number.subscribe().wait_for(|&newest| newest > number).await.expect("self owns the sender");
+        self.0.growth.wait_until(|()| self.0.epochs.get_newest().number > number).await;
     }
 
     /// Adds the handovers that `peer` has beyond the known ones, and returns whether the newest epoch has changed.
@@ -149,7 +141,7 @@ async fn store_new_handovers(runtime: Runtime, shared: Weak<Shared>) {
         let Some(handovers) = shared.upgrade().map(Handovers) else { return };
         let newest_number = handovers.epochs().get_newest().number;
         if newest_number > stored_number {
-            handovers.announce_newest_epoch();
+            handovers.0.growth.send_replace(());
             match handovers.store_handovers().await {
                 Ok(()) => stored_number = newest_number,
                 Err(error) => tracing::warn!(%error, "cannot store the handovers in the key directory"),

@@ -169,7 +169,7 @@ impl Validator {
         self.check_head_is_current().map_err(Refusal::Unavailable)?;
         self.check_change(&approved).map_err(refuse_invalid)?;
         if self.pools.control.lock().insert_change(approved.clone())? {
-            self.network.broadcast(&self.genesis.validators, &PostChange(approved));
+            self.network.broadcast(&self.list_proposers(), &PostChange(approved));
         }
         Ok(())
     }
@@ -204,13 +204,13 @@ impl Validator {
             Err(error) => return Err(refuse_invalid(error)),
         }
         if self.pools.control.lock().insert_fault(request.clone())? {
-            self.network.broadcast(&self.genesis.validators, &PostFault(request));
+            self.network.broadcast(&self.list_proposers(), &PostFault(request));
         }
         Ok(())
     }
 
     pub fn check_validator(&self, peer: NodeId) -> Result<(), Refusal> {
-        let is_validator = self.genesis.validators.contains(&peer);
+        let is_validator = peer == self.network.node_id() || self.log.is_replica(peer);
         is_validator.then_some(()).ok_or_else(|| refuse_invalid(format!("node {peer} is not a validator")))
     }
 

@@ -77,9 +77,15 @@ impl Validator {
         }
         drop(chain);
 
+        if block.header.registry_hash != parent.settlement.header().registry_hash {
+            self.log.set_candidates(&self.list_candidates());
+        }
+        // A candidate judges no proposals, but the log has proved to it that its tip is from after the start.
+        let is_followed = !self.is_member() && self.log.is_ready_for_handover() && !self.is_catching_up();
+
         let now = self.runtime().now();
         let mut progress = self.progress.lock();
-        progress.live_entry_count += u64::from(is_live);
+        progress.live_entry_count += u64::from(is_live || is_followed);
         progress.last_commit_at = now;
         drop(progress);
         self.clock.lock().observe_committed_block(block.header.timestamp_ms);

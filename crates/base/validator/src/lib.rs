@@ -14,6 +14,7 @@ mod commit;
 mod commitment_age;
 mod config;
 mod consumed_counts;
+mod membership;
 mod paid_items;
 mod pools;
 mod proposals;
@@ -74,13 +75,19 @@ impl Handle {
         self.get_head().height > 0 && !self.0.is_catching_up() && self.0.log.check_entries().is_ok()
     }
 
-    /// Returns whether the validator votes, and has an intact log with all that it needs of 2f peers' logs.
+    /// Returns whether the validator votes or is ready to, and has an intact log with all that it needs of 2f peers' logs.
     pub fn has_rebuilt_log(&self) -> bool {
         let Validator { log, .. } = &*self.0;
         self.has_intact_log()
-            && log.is_voting()
+            && self.0.check_membership().is_ok()
             && log.has_copied_from_quorum()
             && !self.0.can_recompute_skipped_blocks()
+    }
+
+    /// Has the validator signal that it can take part in a pending validator set, whenever it has caught up and
+    /// `is_ledger_ready` says that the node could attest to the ledger. No handover takes place without such signals.
+    pub fn start_readiness_signals(&self, is_ledger_ready: impl Fn() -> bool + Send + 'static) {
+        self.0.runtime().spawn(membership::send_readiness_signals(self.0.clone(), is_ledger_ready));
     }
 
     /// Returns the header of the newest block that the validator has applied.
@@ -104,7 +111,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     let Registry { sequencers, storage_groups, chains, .. } = &**settlement.registry();
     let chain_nodes = chains.iter().flat_map(|spec| spec.operators.iter().chain(&spec.verifiers));
     let log_config = interlane_consensus::Config {
-        validators: genesis.validators.clone(),
+        genesis_epoch: genesis.registry.get_validator_epoch(),
         followers: sequencers.iter().chain(storage_groups.iter().flatten()).chain(chain_nodes).copied().collect(),
         genesis_block: Arc::new(Block { header: genesis_state.header().clone(), body: Body::default() }),
         block_time: genesis.parameters.block_time(),
@@ -138,6 +145,7 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
         config: config.clone(),
     });
     proposal_handler.0.get_or_init(|| validator.clone());
+    validator.log.set_candidates(&validator.list_candidates());
     server::register_handlers(&validator);
     runtime.spawn(commit::apply_log(validator.clone()));
     runtime.spawn(archiver::run_archiver(validator.clone(), archive_receiver));

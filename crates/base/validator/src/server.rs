@@ -9,7 +9,7 @@ use futures::{FutureExt, TryFutureExt};
 use interlane_primitives::NodeId;
 use interlane_wire::base::{
     CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, MAX_CHANGE_OPERATIONS, PostChange, PostDeliveries,
-    PostEpochVote, PostEquivocation, PostFault, PostLedgerTransactions, PostSlots,
+    PostEpochVote, PostEquivocation, PostFault, PostLedgerTransactions, PostReadiness, PostSlots,
 };
 use interlane_wire::{Method, Refusal, Undecoded};
 use parking_lot::Mutex;
@@ -46,6 +46,7 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     serve_inline(validator, |validator, peer, PostEpochVote(vote)| validator.admit_vote(peer, vote));
     serve_on_thread(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
     serve_method(validator, route_change, |validator, _, PostChange(change)| validator.admit_change(change));
+    serve_on_thread(validator, |validator, peer, PostReadiness(signal)| validator.admit_readiness(peer, signal));
     serve_on_thread(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
     serve_on_thread(validator, |validator, _, PostDeliveries(deliveries)| {
         apply_to_all(deliveries, |delivery| validator.admit_delivery(delivery))
@@ -127,7 +128,13 @@ fn serve_ledger_transactions(validator: &Arc<Validator>) {
     let (shared, last_requests) = (validator.clone(), Mutex::new(BTreeMap::new()));
     validator.network.serve_calls(move |peer, request: Undecoded<PostLedgerTransactions>| {
         let (completion, completed) = oneshot::channel::<()>();
-        let previous = shared.check_validator(peer).map(|()| last_requests.lock().insert(peer, completed));
+        let previous = shared.check_validator(peer).map(|()| {
+            let mut last_requests = last_requests.lock();
+            if !last_requests.contains_key(&peer) {
+                last_requests.retain(|&other, _| shared.check_validator(other).is_ok());
+            }
+            last_requests.insert(peer, completed)
+        });
         let shared = shared.clone();
         let result = async move {
             if let Some(previous) = previous? {

@@ -86,7 +86,7 @@ impl Validator {
     /// Continues from the oldest usable snapshot if f+1 validators no longer have the entry at `missing_index`, which
     /// this one has awaited for `wait_duration`.
     pub async fn import_snapshot_if_pruned(&self, missing_index: u64, wait_duration: Duration) {
-        let threshold = get_fault_tolerance(self.genesis.validators.len()) + 1;
+        let threshold = get_fault_tolerance(self.get_epoch().validators.len()) + 1;
         let peers: Vec<_> = self.iter_peers().collect();
         let calls = peers.iter().map(|&peer| self.network.call(peer, &ListSettlementSnapshots, LIST_TIMEOUT));
         let mut holders = BTreeMap::<SnapshotInfo, BTreeSet<NodeId>>::new();
@@ -248,6 +248,7 @@ impl Validator {
             .expect("the certificate was verified after the download");
         self.client.learn_addresses(settlement.registry());
         *self.chain.write() = Chain::new(Branch::from_snapshot(settlement, self.runtime().now()));
+        self.log.set_candidates(&self.list_candidates());
         self.head_signal.notify_waiters();
     }
 }

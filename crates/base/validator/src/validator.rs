@@ -32,7 +32,7 @@ const REQUIRED_LIVE_ENTRIES: u64 = 2;
 /// How current the head is.
 #[derive(Default)]
 pub(crate) struct Progress {
-    /// The committed entries that this process saw while they were proposals.
+    /// The committed entries that this process saw while they were proposals or, if it does not vote, as the tip.
     pub live_entry_count: u64,
     pub last_commit_at: Instant,
     /// Why the validator has stopped applying the log for good.
@@ -69,9 +69,9 @@ impl Validator {
         self.genesis.registry.chains[0].id
     }
 
-    /// Returns the other validators.
+    /// Returns the other validators of the newest epoch.
     pub fn iter_peers(&self) -> impl Iterator<Item = NodeId> {
-        self.genesis.validators.iter().copied().filter(|&peer| peer != self.network.node_id())
+        self.get_epoch().validators.clone().into_iter().filter(|&peer| peer != self.network.node_id())
     }
 
     pub fn get_head(&self) -> Arc<Branch> {
@@ -101,13 +101,11 @@ impl Validator {
     /// Succeeds if the validator could take the place of a peer that fails.
     pub fn get_readiness(&self) -> Result<(), String> {
         self.log.check_entries()?;
-        if !self.log.is_voting() {
-            return Err("the validator is waiting for the other validators before it votes".into());
-        }
+        self.check_membership()?;
         self.check_head_is_current()?;
         // Blocks arrive on the peers' connections, and the validator's votes leave on its own.
         let actual = self.iter_peers().filter(|&peer| self.network.is_connected(peer)).count();
-        let expected = get_quorum(self.genesis.validators.len()) - 1;
+        let expected = get_quorum(self.get_epoch().validators.len()) - 1;
         if actual < expected {
             return Err(format!(
                 "the validator's votes reach {actual} other validators, and a quorum needs {expected}"

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_consensus::{LOG_DIRECTORY, has_unpruned_log};
+use interlane_handovers::Handovers;
 use interlane_primitives::get_fault_tolerance;
 use interlane_rpc_types::Role;
 use interlane_runtime::{Damage, Directory, ExitRequest, ResourceError, Runtime, STORE_DIRECTORY, scan_store};
@@ -225,8 +226,9 @@ impl Monitor {
         let NodeSetup { network, genesis, .. } = &self.setup;
         // Entries are certified, but a snapshot is trusted only if f+1 validators list it.
         let prunes_log = self.has_retention() || !self.access_disk(has_unpruned_log).await?;
-        let expected = if prunes_log { get_fault_tolerance(genesis.validators.len()) + 1 } else { 1 };
-        let peers = genesis.validators.iter().filter(|&&peer| peer != network.node_id());
+        let epoch = Handovers::attach(network, genesis.registry.get_validator_epoch()).epochs().get_newest();
+        let expected = if prunes_log { get_fault_tolerance(epoch.validators.len()) + 1 } else { 1 };
+        let peers = epoch.validators.iter().filter(|&&peer| peer != network.node_id());
         let answers = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;
         let actual = answers.iter().filter(|answer| matches!(answer, Ok(true))).count();
         if actual < expected {

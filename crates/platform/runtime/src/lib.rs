@@ -23,6 +23,7 @@ mod store;
 mod sync_delay;
 mod task;
 mod time;
+mod watch;
 
 pub use batching::{build_batching_executor, record_batched_event};
 pub use checksum::{decode_with_checksum, encode_with_checksum};
@@ -41,3 +42,4 @@ pub use store::{Entries, Keyspace, STORE_DIRECTORY, Store, WriteBatch};
 pub use sync_delay::set_sync_delay_ms;
 pub use task::{Aborted, Task};
 pub use time::{Instant, Sleep, TimedOut};
+pub use watch::Watch;

@@ -257,15 +257,10 @@ impl p2p::Provider for Transport {
 
     async fn subscribe(&mut self) -> p2p::PeerSetSubscription<PublicKey> {
         let (sender, receiver) = mpsc::unbounded_channel();
-        let (mut sets, own_id) = (self.0.peers.subscribe(), self.0.network.node_id());
-        sender.send(create_update(0, &sets.borrow_and_update(), own_id)).ok();
-        self.0.network.runtime().spawn(async move {
-            for index in 1.. {
-                let update = sets.changed().await.map(|()| create_update(index, &sets.borrow_and_update(), own_id));
-                if !update.is_ok_and(|update| sender.send(update).is_ok()) {
-                    return;
-                }
-            }
+        let (mut index, own_id) = (0, self.0.network.node_id());
+        self.0.peers.observe_sets(self.0.network.runtime(), move |sets| {
+            sender.send(create_update(index, &sets, own_id)).ok();
+            index += 1;
         });
         receiver
     }

@@ -33,9 +33,8 @@ impl RejoinGuard {
 
     /// Waits for the finalization, in `min_view` or later, of an entry that does not end the epoch.
     pub(super) async fn wait_for_open_finalization(&self, min_view: u64) -> Finalization {
-        let mut tip_index = self.engine.progress.tip_index.subscribe();
         loop {
-            tip_index.mark_unchanged();
+            let change = self.engine.progress.tip_index.wait_for_change();
             if let Some((header, finalization)) = self.engine.transfer.read_newest_commit()
                 && finalization.epoch().get() == self.epoch.number
                 && finalization.view().get() >= min_view
@@ -43,7 +42,7 @@ impl RejoinGuard {
             {
                 return finalization;
             }
-            tip_index.changed().await.expect("the engine owns the sender");
+            change.await;
         }
     }
 }

@@ -160,12 +160,9 @@ impl RejoinGuard {
     fn schedule_force_request_removal(&self) {
         let last_unsafe_view = self.get_certified_view().unwrap_or(0) + VIEW_MARGIN;
         let last_unsafe_round = Round::new(Epoch::new(self.epoch.number), View::new(last_unsafe_view));
-        let (runtime, mut finalized_round) =
-            (self.context.runtime().clone(), self.engine.progress.finalized_round.subscribe());
+        let (runtime, finalized_round) = (self.context.runtime().clone(), self.engine.progress.finalized_round.clone());
         self.context.runtime().spawn(async move {
-            if finalized_round.wait_for(|&round| round >= last_unsafe_round).await.is_err() {
-                return;
-            }
+            finalized_round.wait_until(|&round| round >= last_unsafe_round).await;
             let remove_request = || runtime.open_key_directory()?.remove_file(FORCE_REJOIN_FILE);
             while let Err(error) = runtime.block_in_place(remove_request) {
                 tracing::error!(%error, "cannot remove the request to force a rejoin");

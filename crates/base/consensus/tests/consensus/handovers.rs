@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use commonware_consensus::simplex::types::Vote;
-use interlane_consensus::LOG_DIRECTORY;
+use interlane_consensus::{LOG_DIRECTORY, Log};
 use interlane_primitives::{Header, LogCertificate, codec};
 use interlane_runtime::simulation::{DiskImage, LinkConfig, Simulation};
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -27,7 +27,9 @@ impl Cluster {
 
     /// Waits until `members` vote in `epoch` and agree on a new entry. Returns the last header of the previous epoch.
     async fn wait_for_epoch(&self, epoch: u64, members: &[usize]) -> Header {
-        let have_voted = || members.iter().all(|&replica| self.has_voted(replica, epoch));
+        let is_in_epoch = |log: &Log| log.is_voting() && log.handovers().epochs().get_epoch(epoch).is_some();
+        let has_voted = |&replica: &usize| self.has_voted(replica, epoch) && is_in_epoch(&self.logs[&replica]);
+        let have_voted = || members.iter().all(has_voted);
         self.simulation.wait_until(TIMEOUT, have_voted).await;
         let log = &self.logs[&members[0]];
         let last_header = log.handovers().epochs().list_handovers(epoch, 1).remove(0).header;

@@ -1,10 +1,11 @@
-//! The rare operations: epoch votes, evidence of equivocation, registry changes and fault requests.
+//! The rare operations: epoch votes, evidence of equivocation, registry changes, readiness signals and fault requests.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlane_primitives::{
-    ApprovedChange, EpochEnd, EpochVote, FaultRequest, NodeId, Parameters, Registry, Signed, SlotHeader,
+    ApprovedChange, EpochEnd, EpochVote, FaultRequest, NodeGroup, NodeId, Parameters, Readiness, Registry,
+    SignatureVerifier, Signed, SlotHeader,
 };
 use interlane_runtime::Instant;
 use interlane_settlement::{BlockBuilder, Settlement};
@@ -27,6 +28,8 @@ pub(crate) struct ControlPool {
     equivocations: BTreeMap<NodeId, [Option<Evidence>; 2]>,
     /// By sequence number. Only the next change of the head is admitted, so there is at most one for each block.
     changes: BTreeMap<u64, ApprovedChange>,
+    /// The newest signal of each pending member.
+    signals: BTreeMap<(NodeGroup, NodeId), Signed<Readiness>>,
     faults: BTreeMap<u64, Signed<FaultRequest>>,
 }
 
@@ -64,6 +67,20 @@ impl ControlPool {
         self.changes.split_off(&sequence);
     }
 
+    pub fn insert_readiness(&mut self, signal: Signed<Readiness>) {
+        self.signals.insert((signal.value.group, signal.signature.signer), signal);
+    }
+
+    /// Hands over each group whose pending members have sent enough signals.
+    pub fn add_handovers(&self, builder: &mut BlockBuilder, parent: &Settlement, verifier: &dyn SignatureVerifier) {
+        for pending in &parent.registry().rules.membership.pending {
+            let signals = pending.members.iter().filter_map(|&member| self.signals.get(&(pending.group, member)));
+            let signals = signals.filter(|signal| parent.check_readiness(signal, verifier).is_ok());
+            // The members repeat their signals until there are enough.
+            let _ = builder.add_readiness(signals.cloned().collect());
+        }
+    }
+
     /// Returns whether `request` is new.
     pub fn insert_fault(&mut self, request: Signed<FaultRequest>) -> Result<bool, Refusal> {
         if self.faults.len() >= MAX_FAULT_REQUESTS {
@@ -95,6 +112,11 @@ impl ControlPool {
     /// A reorg does not undo a fault request, so those are removed as soon as `head` has them.
     pub fn remove_finalized(&mut self, finalized_registry: &Registry, head: &Settlement) {
         self.changes.retain(|&sequence, _| sequence >= finalized_registry.change_count);
+        self.signals.retain(|&(group, node), signal| {
+            let is_pending =
+                |registry: &Registry| registry.create_readiness(group, node, signal.value.height).is_some();
+            is_pending(finalized_registry) || is_pending(head.registry())
+        });
         self.faults.retain(|&sequence, _| sequence > head.last_fault_sequence());
     }
 }
