@@ -27,6 +27,8 @@ use crate::schedule::Schedule;
 pub type Host = &'static str;
 
 pub const VALIDATORS: [Host; 4] = ["base-0", "base-1", "base-2", "base-3"];
+/// Each can replace the validator at its index. It runs only in the scenario that does so.
+pub const SUCCESSORS: [Host; 4] = ["base-4", "base-5", "base-6", "base-7"];
 pub const SEQUENCERS: [Host; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
 pub const VERIFIERS: [Host; 3] = ["verifier-0", "verifier-1", "verifier-2"];
 pub const OPERATOR: Host = "operator-0";
@@ -55,6 +57,8 @@ pub struct Cluster {
     pub genesis: Arc<Genesis>,
     pub fault_key: NodeKey,
     pub allocations: AllocationLoader,
+    /// The hosts whose nodes run unless a fault stops them.
+    pub hosts: Vec<Host>,
     pub processes: BTreeMap<Host, Process>,
     /// The sequence number of the next change of the registry.
     pub change_count: u64,
@@ -87,6 +91,8 @@ impl Cluster {
             (Role::Operator, vec![operator]),
         ];
         let identities = keys.into_iter().flat_map(|(role, keys)| keys.into_iter().map(move |key| (role, Some(key))));
+        let successors =
+            (100..).zip(SUCCESSORS).map(|(byte, host)| (host, (Role::Base, Some(NodeKey::from_secret([byte; 32])))));
 
         let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
         settings.rollup.max_replay_ms = schedule.max_replay_ms;
@@ -107,10 +113,12 @@ impl Cluster {
             allocations: Arc::new(move |hash| {
                 Ok(if hash == allocation.compute_hash() { allocation.clone() } else { Allocation::default() })
             }),
+            hosts: list_hosts(),
             processes: BTreeMap::new(),
             identities: list_hosts()
                 .into_iter()
                 .zip(identities.chain(std::iter::repeat((Role::Relayer, None))))
+                .chain(successors)
                 .collect(),
             governors,
             settings,
@@ -177,7 +185,8 @@ impl Cluster {
 
     /// Sends `request` to every validator.
     pub fn post_request(&self, request: impl Method) {
-        for &validator in &self.genesis.validators {
+        let validators = self.hosts.iter().filter(|host| self.identities[*host].0 == Role::Base);
+        for validator in validators.map(|host| self.get_node_id(host)) {
             self.get_network().runtime().spawn(self.get_network().call(validator, &request, Duration::from_secs(1)));
         }
     }

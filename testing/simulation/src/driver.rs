@@ -100,12 +100,28 @@ impl<'a> Driver<'a> {
         self.injector.end_fault(id, &mut self.cluster)
     }
 
+    /// Starts the node of `host`, which has not run before, unless a fault keeps it down.
+    pub fn add_host(&mut self, host: Host) -> anyhow::Result<()> {
+        self.cluster.hosts.push(host);
+        self.injector.configure_cluster(&mut self.cluster)
+    }
+
+    /// Stops the node of `host` for good.
+    pub fn remove_host(&mut self, host: Host) {
+        self.cluster.hosts.retain(|other| *other != host);
+        self.cluster.processes.remove(host);
+        self.cluster.simulation.kill_process(host);
+    }
+
     /// Has the governors approve `operation`, and waits until it is finalized.
     pub async fn change_registry(&mut self, operation: RegistryOperation) -> anyhow::Result<()> {
         let sequence = self.cluster.change_count;
         self.cluster.post_request(PostChange(self.cluster.approve_change(vec![operation])));
         self.wait_until(|driver| {
-            ensure!(driver.progress.monitor.borrow().change_count > sequence, "change {sequence} is not finalized");
+            ensure!(
+                driver.progress.monitor.borrow().registry.change_count > sequence,
+                "change {sequence} is not finalized"
+            );
             Ok(())
         })
         .await?;

@@ -10,7 +10,7 @@ use interlane_runtime::simulation::{DiskImage, LinkConfig};
 use interlane_wire::base::{PostChange, PostFault};
 use tracing::info;
 
-use crate::cluster::{Cluster, Host, list_hosts};
+use crate::cluster::{Cluster, Host, SUCCESSORS, list_hosts};
 use crate::schedule::{DiskOutcome, Fault, Schedule};
 
 /// Identifies a fault that a scenario has started.
@@ -59,7 +59,11 @@ impl<'a> Injector<'a> {
         }
         info!(?active_indexes, "changed the active faults");
         if self.backups.is_empty() {
-            self.backups = list_hosts().into_iter().map(|host| (host, cluster.simulation.copy_disk(host))).collect();
+            self.backups = list_hosts()
+                .into_iter()
+                .chain(SUCCESSORS)
+                .map(|host| (host, cluster.simulation.copy_disk(host)))
+                .collect();
         }
         for &index in active_indexes.iter().filter(|index| !self.active_indexes.contains(index)) {
             match &faults[index].1 {
@@ -105,10 +109,11 @@ impl<'a> Injector<'a> {
         cluster.processes.remove(host);
     }
 
-    fn configure_cluster(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
+    /// Starts and stops nodes, and sets their links, disks, clocks and lies.
+    pub fn configure_cluster(&mut self, cluster: &mut Cluster) -> anyhow::Result<()> {
         let random_faults = self.active_indexes.iter().map(|&index| &self.schedule.faults[index].1);
         let active: Vec<&Fault> = random_faults.chain(self.scripted_faults.iter().flatten()).collect();
-        for host in list_hosts() {
+        for host in cluster.hosts.clone() {
             self.configure_links(cluster, host, &active);
             let is_full = active.iter().any(|fault| matches!(fault, Fault::FillDisk { host: full } if *full == host));
             let is_filled =
@@ -153,7 +158,7 @@ impl<'a> Injector<'a> {
         });
         cluster.simulation.set_bandwidth(source, limits.min());
         let latency = Duration::from_micros(self.schedule.link_latency_us);
-        for destination in list_hosts().into_iter().filter(|destination| *destination != source) {
+        for destination in cluster.hosts.iter().copied().filter(|destination| *destination != source) {
             let mut config = LinkConfig { latency, jitter: latency / 2, loss_ratio: 0.0, reset_ratio: 0.0 };
             let mut is_blocked = false;
             for fault in active {

@@ -146,6 +146,17 @@ mod tests {
     }
 
     #[test]
+    fn validators_are_replaced_during_faults_and_reorgs() {
+        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
+        let summaries: Vec<_> = (scenario::FIRST_MEMBERSHIP_SEED..).take(6).map(run).collect();
+        let coverage = sum_coverage(summaries.iter());
+        for name in ["handovers_dropped_by_a_reorg", "crashes_at_a_handover", "validators_added"] {
+            assert!(coverage.get(name).is_some_and(|count| *count > 0), "{name} is 0 in {coverage:?}");
+        }
+        assert_eq!(run(scenario::FIRST_MEMBERSHIP_SEED), summaries[0]);
+    }
+
+    #[test]
     fn validator_restored_from_a_backup_just_after_a_power_loss_votes_once() {
         assert_eq!(run_seed(1_031_215, &[]).err().map(|error| format!("{error:#}")), None);
     }

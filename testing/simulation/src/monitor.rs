@@ -1,11 +1,12 @@
 //! The safety checks that run during the faults: the audit, and a comparison of it with what nodes report as final.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use interlane_audit::AuditedHeight;
-use interlane_primitives::{ChainId, Hash, Header, InputContent, Parameters};
+use interlane_primitives::{ChainId, Hash, Header, InputContent, Parameters, Registry};
 use interlane_rollup::NotReady;
 
 use crate::cluster::{Cluster, Host};
@@ -22,8 +23,10 @@ pub struct Monitor {
     pub receipt_hashes: BTreeSet<Hash>,
     /// The digests of all audited batches.
     pub batch_digests: Vec<Hash>,
-    /// The number of registry changes at the last audited header.
-    pub change_count: u64,
+    /// The registry at the last audited header.
+    pub registry: Arc<Registry>,
+    /// The newest validator epoch that an audited header names as the next. A reorg can drop such a header.
+    pub last_handover_epoch: u64,
     /// Blocks that were committed when their inputs had left the window that rollup nodes keep in memory.
     pub late_block_count: u64,
     /// For each chain, the Unix time at which each block from number 1 was audited.
@@ -42,7 +45,8 @@ impl Monitor {
     ) -> anyhow::Result<()> {
         self.header = audited.base.header.clone();
         self.record_claim("the audit", None, self.header.height, audited.base.hash)?;
-        self.change_count = audited.base.registry.change_count;
+        self.registry = audited.base.registry.clone();
+        self.last_handover_epoch = self.header.decode_next_epoch().map_or(self.last_handover_epoch, |next| next.number);
         for input in audited.base.chains.iter().flat_map(|update| &update.inputs) {
             if let InputContent::Batches(batches) = &input.content {
                 self.batch_digests.extend(batches.iter().map(|batch| batch.digest));
@@ -60,6 +64,7 @@ impl Monitor {
 
     /// P6: no node contradicts what is final, answers from a stale state, or has halted a chain.
     pub fn check_nodes(&mut self, cluster: &Cluster) -> anyhow::Result<()> {
+        self.check_validator_epoch(cluster)?;
         let stale_before_ms = cluster.simulation.runtime().get_unix_time_ms() - MAX_STALENESS.as_millis() as u64;
         for (host, handle) in cluster.list_chain_handles() {
             let (chain, base) = (handle.id(), handle.get_node().get_base_finalized());
@@ -74,6 +79,22 @@ impl Monitor {
             let next_time_ms = self.audit_times_ms.get(&chain).and_then(|times_ms| times_ms.get(number as usize));
             let is_current = next_time_ms.is_none_or(|&time_ms| time_ms >= stale_before_ms);
             ensure!(is_current, "{host} answers from the stale block {number} of chain {chain}");
+        }
+        Ok(())
+    }
+
+    /// The audited registry names the validators that consensus has for the audited log entry.
+    fn check_validator_epoch(&self, cluster: &Cluster) -> anyhow::Result<()> {
+        let (log_index, actual) = (self.header.log_index, self.registry.rules.membership.epoch);
+        for (host, process) in &cluster.processes {
+            if let Some(validator) = process.services.get().and_then(|services| services.validator.as_ref()) {
+                let epoch = validator.get_epoch();
+                ensure!(
+                    log_index < epoch.first_log_index || actual >= epoch.number,
+                    "log entry {log_index} is in validator epoch {} for {host}, and in {actual} for its registry",
+                    epoch.number
+                );
+            }
         }
         Ok(())
     }

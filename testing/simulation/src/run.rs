@@ -38,8 +38,7 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
     Simulation::run(seed, |simulation| async move {
         let mut clients = Clients::new(rng)?;
         let cluster = Cluster::new(simulation.clone(), &schedule, clients.create_allocation())?;
-        let alarms =
-            Alarms::install(simulation.runtime().clone(), schedule.list_expected_errors(&cluster.genesis.validators));
+        let alarms = Alarms::install(simulation.runtime().clone(), schedule.list_expected_errors(&cluster));
         let network = Network::from_genesis(&simulation.start_process("auditor"), &cluster.genesis, None);
         let mut auditor = Auditor::new(&network, &cluster.genesis, cluster.allocations.clone()).await?;
 

@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use interlane_faults::Lie;
-use interlane_primitives::{Fault as BaseFault, NodeId, Parameters, RulesVersion};
+use interlane_primitives::{Fault as BaseFault, Parameters, RulesVersion};
 use rand::prelude::*;
 
-use crate::cluster::{Host, OPERATOR, RELAYERS, ROLLUPS, SEQUENCERS, VALIDATORS, VERIFIERS, list_hosts};
+use crate::cluster::{
+    Cluster, Host, OPERATOR, RELAYERS, ROLLUPS, SEQUENCERS, SUCCESSORS, VALIDATORS, VERIFIERS, list_hosts,
+};
 use crate::scenario::Scenario;
 
 /// Faults start, and clients create transactions, for this long.
@@ -167,23 +169,16 @@ impl Schedule {
     }
 
     /// Returns a fragment of each error that a correct node may log under these faults.
-    pub fn list_expected_errors(&self, validator_ids: &[NodeId]) -> Vec<String> {
-        let describe_error = |fault: &Fault| match fault {
-            Fault::Lie { hosts, lie: Lie::CorruptMessages } => {
-                let liar_id = validator_ids[VALIDATORS.iter().position(|host| hosts.contains(host))?];
-                Some(format!(
-                    "conflicting votes signer_index={}",
-                    validator_ids.iter().filter(|id| **id < liar_id).count()
-                ))
-            }
-            _ => None,
-        };
+    pub fn list_expected_errors(&self, cluster: &Cluster) -> Vec<String> {
+        let liars = self.faults.iter().flat_map(|(_, fault)| match fault {
+            Fault::Lie { hosts, lie: Lie::CorruptMessages } => &hosts[..],
+            _ => &[],
+        });
+        let conflicts = liars
+            .filter(|host| VALIDATORS.contains(host) || SUCCESSORS.contains(host))
+            .map(|host| format!("conflicting votes validator={}", cluster.get_node_id(host)));
         let fixed_errors = self.faults.iter().flat_map(|(_, fault)| fault.list_expected_errors());
-        self.faults
-            .iter()
-            .filter_map(|(_, fault)| describe_error(fault))
-            .chain(fixed_errors.map(|&error| error.into()))
-            .collect()
+        conflicts.chain(fixed_errors.map(|&error| error.into())).collect()
     }
 
     /// Returns the time at which the load and every fault have ended.

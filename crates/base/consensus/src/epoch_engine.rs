@@ -9,6 +9,7 @@ use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
 use commonware_cryptography::Sha256;
+use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
 use futures::future::join;
@@ -121,6 +122,7 @@ impl EpochEngine {
             reporter: ActivityReporter {
                 progress: guard.progress.clone(),
                 view_timeouts: member.view_timeouts,
+                validators: guard.scheme.participants().iter().map(NodeId::from).collect(),
                 inner: inline,
             },
             track_historical_votes: true,

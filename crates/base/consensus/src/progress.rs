@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use commonware_actor::Feedback;
 use commonware_consensus::marshal::Update;
-use commonware_consensus::simplex::types::Activity;
+use commonware_consensus::simplex::types::{Activity, Attributable};
 use commonware_consensus::types::Round;
-use commonware_consensus::{Heightable, Reporter, Viewable};
+use commonware_consensus::{Epochable, Heightable, Reporter, Viewable};
 use commonware_cryptography::sha256::Digest;
 use commonware_utils::Acknowledgement;
 use commonware_utils::acknowledgement::Exact;
@@ -115,6 +115,8 @@ impl Reporter for EntryReporter {
 pub(crate) struct ActivityReporter<R> {
     pub progress: Arc<EpochProgress>,
     pub view_timeouts: Arc<Mutex<ViewTimeouts>>,
+    /// By signer index.
+    pub validators: Arc<[NodeId]>,
     pub inner: R,
 }
 
@@ -142,20 +144,20 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityRepo
                 self.observe_certificate(Certificate::Nullification(value.clone()), VoteKind::Nullify);
             }
             Activity::Certification(value) => self.view_timeouts.lock().enter_view(value.view().get() + 1),
-            Activity::ConflictingNotarize(votes) => report_conflict(votes),
-            Activity::ConflictingFinalize(votes) => report_conflict(votes),
-            Activity::NullifyFinalize(votes) => report_conflict(votes),
+            Activity::ConflictingNotarize(votes) => report_conflict(votes, &self.validators),
+            Activity::ConflictingFinalize(votes) => report_conflict(votes, &self.validators),
+            Activity::NullifyFinalize(votes) => report_conflict(votes, &self.validators),
             _ => {}
         }
         self.inner.report(activity)
     }
 }
 
-/// `signer_index` counts the validators in the order of their public keys.
-fn report_conflict(votes: &(impl Viewable + commonware_consensus::simplex::types::Attributable)) {
+fn report_conflict(votes: &(impl Epochable + Viewable + Attributable), validators: &[NodeId]) {
     metrics::counter!("interlane_log_conflicting_votes_total").increment(1);
     tracing::error!(
-        signer_index = votes.signer().get(),
+        validator = %validators[votes.signer().get() as usize],
+        epoch = votes.epoch().get(),
         view = votes.view().get(),
         "a validator sent conflicting votes"
     );

@@ -32,7 +32,7 @@ pub use config::Config;
 use interlane_consensus::{Log, LogError};
 use interlane_follower::BaseClient;
 use interlane_network::Network;
-use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId, Registry};
+use interlane_primitives::{Block, Body, CertificateError, Genesis, Header, NetworkId, Registry, ValidatorEpoch};
 use interlane_settlement::{ConfigurationError, Settlement};
 use tokio::sync::mpsc;
 
@@ -88,6 +88,11 @@ impl Handle {
     /// `is_ledger_ready` says that the node could attest to the ledger. No handover takes place without such signals.
     pub fn start_readiness_signals(&self, is_ledger_ready: impl Fn() -> bool + Send + 'static) {
         self.0.runtime().spawn(membership::send_readiness_signals(self.0.clone(), is_ledger_ready));
+    }
+
+    /// Returns the newest validator epoch that the node knows.
+    pub fn get_epoch(&self) -> Arc<ValidatorEpoch> {
+        self.0.get_epoch()
     }
 
     /// Returns the header of the newest block that the validator has applied.

@@ -129,7 +129,7 @@ impl Driver<'_> {
         Ok(())
     }
 
-    async fn fetch_earliest_height(&self, host: Host) -> anyhow::Result<Height> {
+    pub(super) async fn fetch_earliest_height(&self, host: Host) -> anyhow::Result<Height> {
         Ok(self
             .cluster
             .get_network()

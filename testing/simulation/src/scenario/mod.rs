@@ -2,6 +2,7 @@
 
 mod corruption;
 mod disks;
+mod membership;
 mod network;
 mod time;
 
@@ -14,8 +15,10 @@ use crate::schedule::Schedule;
 
 /// Lower seeds have only random faults, so that each keeps the schedule with which it once failed.
 pub const FIRST_SCENARIO_SEED: u64 = 10_000_000;
-/// Every seed from this one has a corrupt committee.
+/// The seeds from this one have a corrupt committee.
 pub const FIRST_COMMITTEE_SEED: u64 = 20_000_000;
+/// Every seed from this one replaces validators.
+pub const FIRST_MEMBERSHIP_SEED: u64 = 30_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -28,6 +31,7 @@ pub enum Scenario {
     Rebuilds,
     RulesActivation,
     CorruptCommittee,
+    Membership,
 }
 
 /// Consecutive seeds take these in turn. Each must raise its coverage count, or the run fails.
@@ -44,6 +48,9 @@ pub const SCENARIOS: [(Scenario, &str); 8] = [
 
 impl Scenario {
     pub fn select(seed: u64) -> Option<Self> {
+        if seed >= FIRST_MEMBERSHIP_SEED {
+            return Some(Self::Membership);
+        }
         if seed >= FIRST_COMMITTEE_SEED {
             return Some(Self::CorruptCommittee);
         }
@@ -63,6 +70,7 @@ impl Scenario {
             Self::CorruptCommittee if schedule.faulty_validator == crate::cluster::VALIDATORS[0] => {
                 Self::RulesActivation.adjust_schedule(schedule)
             }
+            Self::Membership => membership::adjust_schedule(schedule),
             Self::Rebuilds => {
                 parameters.proof_window = short_window;
                 (schedule.retention_ms, schedule.snapshot_interval_ms) = (Some(3_000), Some(5_000));
@@ -86,9 +94,13 @@ impl Driver<'_> {
             Scenario::Rebuilds => self.rebuild_under_retention(rng).await,
             Scenario::RulesActivation => self.activate_rules(rng).await,
             Scenario::CorruptCommittee => self.run_corrupt_committee(rng).await,
+            Scenario::Membership => self.replace_validators(rng).await,
         };
         result.with_context(|| format!("{scenario:?}"))?;
-        let mut effects = SCENARIOS.iter().chain(&[(Scenario::CorruptCommittee, "forged_returns_paid")]);
+        let mut effects = SCENARIOS.iter().chain(&[
+            (Scenario::CorruptCommittee, "forged_returns_paid"),
+            (Scenario::Membership, "validator_handovers"),
+        ]);
         let (_, name) = effects.find(|(listed, _)| *listed == scenario).expect("every scenario is listed");
         ensure!(self.collect_coverage().get(*name).is_some_and(|&count| count > 0), "{scenario:?} left {name} at 0");
         Ok(())
