@@ -65,7 +65,7 @@ impl Deployment {
         std::fs::write(self.workspace.get_path(&format!("{host}.json")), output).unwrap();
     }
 
-    async fn restart_hosts(&mut self, hosts: &[&str]) {
+    fn start_hosts(&mut self, hosts: &[&str]) {
         files::write_toml(&self.workspace.get_path("topology.toml"), &self.topology).unwrap();
         for &host in hosts {
             self.daemons.remove(host);
@@ -73,6 +73,10 @@ impl Deployment {
                 format!("host --topology topology.toml --host {host} --data-dir {host} --network network.json");
             self.daemons.insert(host.to_owned(), self.workspace.start_daemon(&command));
         }
+    }
+
+    async fn restart_hosts(&mut self, hosts: &[&str]) {
+        self.start_hosts(hosts);
         for node in hosts.iter().flat_map(|host| self.topology.list_host_nodes(host).unwrap()) {
             let url = format!("http://{}", node.format_public_address(Port::Metrics));
             wait_until(async || {
@@ -80,6 +84,17 @@ impl Deployment {
             })
             .await;
         }
+    }
+
+    /// Waits until the node `name` is unready for a reason that contains `expected`.
+    async fn wait_for_unreadiness(&self, name: &str, expected: &str) {
+        let node = self.topology.list_nodes().unwrap().into_iter().find(|node| node.name == name).unwrap();
+        let url = format!("http://{}", node.format_public_address(Port::Metrics));
+        wait_until(async || match fetch_readiness(&url, self.public_keys[name]).await {
+            Err(reason) if reason.to_string().contains(expected) => Ok(()),
+            result => Err(result),
+        })
+        .await;
     }
 
     fn add_host(&mut self, name: &str, node_names: &[&str]) {
@@ -213,4 +228,68 @@ async fn network_changes_and_restarts_under_load() {
     }
     load.finish().await;
     deployment.workspace.run_command("audit --network network.json").await;
+}
+
+/// Moves validator `index` to a new host and key, and stops the old one. `signers` are the key files of f+1 validators.
+async fn replace_validator(deployment: &mut Deployment, index: usize, signers: &[String]) {
+    let (old, new, host) = (format!("base-{index}"), format!("base-{}", index + 4), format!("new-{index}"));
+    deployment.add_host(&host, &[&new]);
+    deployment.generate_keys(&host).await;
+    deployment.start_hosts(&[&host]);
+    deployment.wait_for_unreadiness(&new, "is not a validator").await;
+
+    let address = deployment.topology.list_host_nodes(&host).unwrap()[0].format_public_address(Port::Peer);
+    let [old_key, new_key] = [&old, &new].map(|name| deployment.public_keys[name]);
+    let workspace = &deployment.workspace;
+    workspace.run_command(&format!("change replace-validator --old {old_key} --new {new_key}@{address}")).await;
+    for key in ["governor-0.key", "governor-1.key", &format!("{host}/keys/{new}/node.key")] {
+        workspace.run_command(&format!("change sign --key {key}")).await;
+    }
+    for key in signers {
+        workspace.assert_failure("change submit", "expected 2").await;
+        workspace.run_command(&format!("change sign --key {key}")).await;
+    }
+    workspace.run_command("change submit").await;
+    std::fs::remove_file(workspace.get_path("change.json")).unwrap();
+    let is_replaced =
+        |registry: &Registry| registry.rules.membership.pending.is_empty() && registry.validators().contains(&new_key);
+    deployment.wait_for_registry(is_replaced).await;
+    deployment.wait_for_unreadiness(&old, "was removed from the validators").await;
+
+    workspace.run_command("registry --network network.json --update").await;
+    deployment.topology.hosts[index].nodes.remove(&old);
+    deployment.restart_hosts(&[GENESIS_HOSTS[index]]).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn every_validator_is_replaced_under_load() {
+    let mut deployment = Deployment::start().await;
+    std::fs::copy(deployment.workspace.get_path("network.json"), deployment.workspace.get_path("first.json")).unwrap();
+    let mut key_files =
+        Vec::from_iter((0..4).map(|index| format!("{}/keys/base-{index}/node.key", GENESIS_HOSTS[index])));
+    for indexes in [[0, 1], [2, 3]] {
+        // The ledger's endpoints move with the validators.
+        let load = Load::start(&deployment.read_network());
+        for index in indexes {
+            replace_validator(&mut deployment, index, &key_files[..2]).await;
+            key_files[index] = format!("new-{index}/keys/base-{}/node.key", index + 4);
+            load.wait_for_progress().await;
+        }
+        load.finish().await;
+    }
+
+    // One new validator loses everything but its key, and the log then needs it.
+    let load = Load::start(&deployment.read_network());
+    deployment.daemons.remove("new-0");
+    let key = std::fs::read(deployment.workspace.get_path(&key_files[0])).unwrap();
+    std::fs::remove_dir_all(deployment.workspace.get_path("new-0")).unwrap();
+    deployment.generate_keys("new-0").await;
+    std::fs::write(deployment.workspace.get_path(&key_files[0]), key).unwrap();
+    deployment.generate_keys("new-0").await;
+    deployment.restart_hosts(&["new-0"]).await;
+    deployment.daemons.remove("new-1");
+    load.wait_for_progress().await;
+    load.finish().await;
+    // This file names no running validator.
+    deployment.workspace.run_command("audit --network first.json").await;
 }
