@@ -36,10 +36,7 @@ pub struct Validators {
 impl Validators {
     pub fn new(file: &NetworkFile) -> anyhow::Result<Self> {
         let network = create_endpoint(&Runtime::without_storage(), file, None);
-        let client = BaseClient::new(&network, &file.genesis)?;
-        let add_handover = |handover: &Encoded<_>| client.handovers().add_handover(&handover.0);
-        file.handovers.iter().try_for_each(add_handover).context("invalid handover in the network file")?;
-        Ok(Self { client, network })
+        Ok(Self { client: BaseClient::new(&network, &file.genesis)?, network })
     }
 
     /// Returns the newest finalized header and registry, verified from the genesis.

@@ -1,16 +1,26 @@
 //! The peer endpoint of a process that is given a `network.json`.
 
+use interlane_handovers::Handovers;
 use interlane_network::Network;
 use interlane_primitives::NodeKey;
 use interlane_rpc_types::{NetworkFile, PeerAddresses};
 use interlane_runtime::Runtime;
 
-/// Creates an endpoint that knows the newest addresses in `file`. Without `key` it uses an ephemeral one.
+/// Creates an endpoint that knows the newest addresses and the handovers in `file`. Without `key` it uses an ephemeral one.
 pub fn create_endpoint(runtime: &Runtime, file: &NetworkFile, key: Option<NodeKey>) -> Network {
     let network = Network::from_genesis(runtime, &file.genesis, key);
     if let Some(PeerAddresses { change_count, addresses }) = &file.peers {
         network.learn_addresses(*change_count, addresses);
     }
+    let handovers = Handovers::attach(&network, file.genesis.registry.get_validator_epoch());
+    if let Err(error) = file.handovers.iter().try_for_each(|handover| handovers.add_handover(&handover.0)) {
+        tracing::warn!(%error, "ignoring an invalid handover in the network file; the peers have the valid ones");
+    }
+    // The endpoint keeps its handovers only while a handle exists.
+    runtime.spawn(async move {
+        let _handovers = handovers;
+        std::future::pending::<()>().await;
+    });
     network
 }
 

@@ -61,13 +61,6 @@ impl Services {
         settings.base.retention_ms = settings.base.retention_ms.or(settings.retention_ms);
         settings.storage.retention_ms = settings.storage.retention_ms.or(settings.retention_ms);
         settings.storage.rollup_retention_ms = settings.rollup.retention_ms.or(settings.retention_ms);
-        let stores_batches = genesis.registry.storage_groups.iter().any(|group| group.contains(&network.node_id()));
-        require!(
-            stores_batches || role != Role::Storage,
-            "key {} is in no storage group of the genesis",
-            network.node_id()
-        );
-
         let mut services = Self {
             is_verifier: role == Role::Verifier,
             disk_health: network.runtime().disk_health().clone(),
@@ -77,7 +70,8 @@ impl Services {
             let validator = interlane_validator::start(&network, genesis.clone(), settings.base).await;
             services.validator = Some(validator.map_err(NodeError::for_component("the validator"))?);
         }
-        if stores_batches {
+        // It is idle until the registry names the key in a storage group.
+        if matches!(role, Role::Base | Role::Storage) {
             let storage = interlane_availability::start(&network, genesis.clone(), settings.storage);
             services.storage = Some(storage.map_err(NodeError::for_component("the batch storage"))?);
         }
@@ -104,6 +98,7 @@ impl Services {
         self.disk_health.check_reports()?;
         let results = [
             self.validator.as_ref().map(|handle| handle.get_readiness()),
+            self.storage.as_ref().filter(|_| self.validator.is_none()).map(|handle| handle.check_membership()),
             self.storage.as_ref().map(|handle| handle.get_readiness()),
             self.sequencer.as_ref().map(|handle| handle.get_readiness()),
             self.rollup.as_ref().map(|handle| check_chains_ready(handle, self.is_verifier)),

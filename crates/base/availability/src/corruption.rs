@@ -126,7 +126,7 @@ pub(crate) async fn replace_corrupt_data(node: Arc<StorageNode>) {
 
 async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> Result<(), RepairError> {
     let registry = node.get_registry();
-    let members = Vec::from_iter(BTreeSet::from_iter(node.iter_groups().flatten().copied()));
+    let members = Vec::from_iter(BTreeSet::from_iter(node.list_groups().concat()));
     match corruption {
         Corruption::Batch(digest) => {
             let Ok(Some(batch)) = fetch_batches(&node.network, &members, &[digest]).await.map(|mut found| found.pop())

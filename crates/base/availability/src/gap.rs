@@ -62,7 +62,10 @@ impl StorageNode {
             // The node compared all the skipped blocks before its upgrade, and earlier releases do not record who prunes.
             gap.silent_validators.clear();
         }
-        match gap.silent_members.union(&gap.silent_validators).find(|peer| !self.pruning_nodes.lock().contains(peer)) {
+        // A removed node may never answer again.
+        let peers = [self.list_groups().concat(), self.client.get_validators()].concat();
+        let may_hold_batches = |peer: &&NodeId| peers.contains(peer) && !self.pruning_nodes.lock().contains(peer);
+        match gap.silent_members.union(&gap.silent_validators).find(may_hold_batches) {
             Some(peer) => Err(format!("storage lacks batches after height {} that node {peer} may hold", gap.height)),
             None => Ok(()),
         }
@@ -106,14 +109,19 @@ pub(crate) async fn probe_silent_peers(node: Arc<StorageNode>) {
 
 /// Keeps [`StorageNode::pruning_nodes`] current. A node's own answer counts, and in its absence that of f+1 members.
 pub(crate) async fn track_pruning_nodes(node: Arc<StorageNode>) {
-    let members = BTreeSet::from_iter(node.iter_groups().flatten().copied());
-    let validators = &BTreeSet::from_iter(node.client.get_validators()) - &members;
     loop {
+        let groups = node.list_groups();
+        if groups.is_empty() {
+            node.runtime().sleep(crate::repair::RETRY_DELAY).await;
+            continue;
+        }
+        let members = BTreeSet::from_iter(groups.concat());
+        let validators = &BTreeSet::from_iter(node.client.get_validators()) - &members;
         let (lists, statuses) =
             join(node.query_peers(&members, &ListPruningNodes), node.query_peers(&validators, &GetBaseStatus)).await;
         let known = node.pruning_nodes.lock().clone();
         let is_confirmed = |peer: &NodeId, is_listed: bool| {
-            node.iter_groups().any(|group| {
+            groups.iter().any(|group| {
                 let member_lists = group.iter().filter_map(|member| lists.get(member));
                 member_lists.filter(|list| list.contains(peer) == is_listed).count() > get_fault_tolerance(group.len())
             })

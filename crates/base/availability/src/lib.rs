@@ -8,6 +8,7 @@ mod batch_store;
 mod client;
 mod corruption;
 mod gap;
+mod membership;
 mod node;
 mod older_snapshots;
 mod repair;
@@ -84,9 +85,17 @@ impl Handle {
     pub fn get_readiness(&self) -> Result<(), String> {
         self.0.get_readiness()
     }
+
+    /// Succeeds if the registry names the node's key in a storage group. Otherwise the node is idle.
+    pub fn check_membership(&self) -> Result<(), String> {
+        match self.0.groups.lock().is_empty() {
+            true => Err(format!("key {} is in no storage group of the registry", self.0.network.node_id())),
+            false => Ok(()),
+        }
+    }
 }
 
-/// Starts a storage node for every group that lists the key of `network`.
+/// Starts a storage node for every group that lists the key of `network`, now or after a later change.
 pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result<Handle, StartError> {
     let (writes, write_receiver) = mpsc::channel(uploads::QUEUE_CAPACITY);
     let node = Arc::new(StorageNode::open(network, &genesis, config, writes)?);
@@ -94,6 +103,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     let runtime = network.runtime();
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
+    runtime.spawn(membership::signal_readiness(node.clone()));
     runtime.spawn(gap::probe_silent_peers(node.clone()));
     runtime.spawn(gap::track_pruning_nodes(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));

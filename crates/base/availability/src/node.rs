@@ -7,7 +7,7 @@ use std::sync::{Arc, OnceLock};
 
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_network::{Network, PeerPermits};
-use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeId, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeGroup, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
@@ -15,6 +15,7 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
+use crate::membership::list_groups;
 use crate::retention::Progress;
 use crate::snapshot_store::SnapshotStore;
 use crate::upload_quota::UploadQuota;
@@ -34,7 +35,11 @@ pub(crate) struct StorageNode {
     pub snapshots: SnapshotStore,
     pub writes: mpsc::Sender<Write>,
     pub quota: Mutex<UploadQuota>,
+    /// The indexes of the storage groups that `progress` covers. Only repair changes them.
+    pub groups: Mutex<BTreeSet<u16>>,
     pub progress: Mutex<Progress>,
+    /// Held on a blocking thread from reading `progress` until it is written, so that no reset is overwritten.
+    pub progress_write_lock: Mutex<()>,
     /// The members of this node's groups, and the validators, that are known to delete old history.
     pub pruning_nodes: Mutex<BTreeSet<NodeId>>,
     pub corruptions: Mutex<BTreeSet<Corruption>>,
@@ -44,7 +49,7 @@ pub(crate) struct StorageNode {
     pub start_registry: OnceLock<Arc<Registry>>,
     /// Whether the node has copied the batches that it may have certified before its start, and that can still be ordered.
     pub has_unexpired_batches: AtomicBool,
-    /// Signals that a corrupt batch was discarded without a replacement.
+    /// Signals that a corrupt batch was discarded without a replacement, or that the node has joined a group.
     pub discard_signal: Notify,
     /// Whether the node has copied the snapshots that its groups held at its start.
     pub has_snapshots: AtomicBool,
@@ -75,6 +80,10 @@ impl StorageNode {
             network: network.clone(),
             client: BaseClient::new(network, genesis)?,
             config,
+            groups: Mutex::new(
+                (batches.read_groups()?).unwrap_or_else(|| list_groups(&genesis.registry, 0, network.node_id())),
+            ),
+            progress_write_lock: Mutex::default(),
             progress: Mutex::new(batches.read_progress()?),
             pruning_nodes: Mutex::new(batches.read_pruning_nodes()?),
             batches,
@@ -118,9 +127,10 @@ impl StorageNode {
             .ok_or_else(|| Refusal::Unavailable("storage has not received the registry".into()))
     }
 
-    /// Returns the members of each group that this node is in.
-    pub fn iter_groups(&self) -> impl Iterator<Item = &Vec<NodeId>> {
-        self.genesis_registry.storage_groups.iter().filter(|group| group.contains(&self.network.node_id()))
+    /// Returns the current members of each group whose data this node holds.
+    pub fn list_groups(&self) -> Vec<Vec<NodeId>> {
+        let registry = self.get_registry();
+        self.groups.lock().iter().map(|&index| registry.get_members(NodeGroup::Storage(index)).into()).collect()
     }
 
     pub fn get_head_height(&self) -> Height {
@@ -135,17 +145,17 @@ impl StorageNode {
 
     /// Returns the rollups of the groups that this node is in.
     pub fn iter_rollups<'a>(&self, registry: &'a Registry) -> impl Iterator<Item = (ChainIndex, &'a ChainSpec)> {
-        registry.iter_chains().skip(1).filter(|(_, spec)| self.is_member(registry, spec.storage_group))
+        registry.iter_chains().skip(1).filter(|(_, spec)| self.is_member(spec.storage_group))
     }
 
     pub fn find_rollup<'a>(&self, registry: &'a Registry, chain: ChainId) -> Result<&'a ChainSpec, Refusal> {
         (registry.chains.iter().skip(1).find(|spec| spec.id == chain))
-            .filter(|spec| self.is_member(registry, spec.storage_group))
+            .filter(|spec| self.is_member(spec.storage_group))
             .ok_or_else(|| Refusal::NotFound(format!("this node does not store chain {chain}")))
     }
 
-    fn is_member(&self, registry: &Registry, group: u16) -> bool {
-        registry.storage_groups[usize::from(group)].contains(&self.network.node_id())
+    fn is_member(&self, group: u16) -> bool {
+        self.groups.lock().contains(&group)
     }
 
     /// Runs `job` on a blocking thread, once fewer than [`DISK_REQUEST_COUNT`] others run.
@@ -167,6 +177,9 @@ impl StorageNode {
     }
 
     pub fn get_readiness(&self) -> Result<(), String> {
+        if self.groups.lock().is_empty() {
+            return Ok(());
+        }
         self.check_repair()?;
         self.check_gap()?;
         if let Some(corruption) = self.corruptions.lock().first() {

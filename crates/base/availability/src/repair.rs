@@ -1,7 +1,6 @@
 //! Fetches, from the rest of the group, the finalized batches that this node lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,6 +16,7 @@ use tracing::warn;
 use crate::FetchError;
 use crate::batch_store::BatchRecord;
 use crate::client::{QUERY_TIMEOUT, collect_batches, fetch_member_heights};
+use crate::membership::wait_for_group;
 use crate::node::StorageNode;
 use crate::retention::Progress;
 use crate::snapshot_repair::{copy_snapshots, holds_group_snapshots};
@@ -58,17 +58,31 @@ struct OrderedBatch {
 
 pub(crate) async fn repair_batches(node: Arc<StorageNode>) {
     let no_chains = ChainFilter::Only(Default::default());
-    let start = node.client.wait_for_state(0, &no_chains).await;
-    node.start_registry.get_or_init(|| start.registry);
+    let start_registry = wait_for_group(&node).await;
+    node.start_registry.get_or_init(|| start_registry);
     let base = node.client.watch_latest(no_chains).await;
     node.base.get_or_init(|| base);
-    let mut may_skip = node.config.retention_ms.is_some() && node.progress.lock().height == 0;
-    let mut is_stalled = false;
+    let (mut has_failed, mut is_stalled) = (false, false);
     loop {
-        let Err(error) = follow_blocks(&node, std::mem::replace(&mut may_skip, true), &mut is_stalled).await;
-        warn!(%error, "repair of the batch storage was interrupted; check that all validators and storage nodes run");
+        let result = repair_groups(&node, has_failed, &mut is_stalled).await;
+        has_failed = result.is_err();
+        if let Err(error) = result {
+            warn!(%error, "repair of the batch storage was interrupted; check that all validators and storage nodes run");
+        }
         node.runtime().sleep(RETRY_DELAY).await;
     }
+}
+
+/// Follows the blocks of the node's groups, if it has any, until its groups change.
+async fn repair_groups(node: &Arc<StorageNode>, has_failed: bool, is_stalled: &mut bool) -> Result<(), RepairError> {
+    if let Some(groups) = node.find_changed_groups() {
+        node.adopt_groups(groups).await?;
+    }
+    if node.groups.lock().is_empty() {
+        return Ok(());
+    }
+    let may_skip = has_failed || (node.config.retention_ms.is_some() && node.progress.lock().height == 0);
+    follow_blocks(node, may_skip, is_stalled).await
 }
 
 fn create_filter(node: &StorageNode) -> ChainFilter {
@@ -121,7 +135,8 @@ async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, is_sta
     let (pruned_height, silent_validators) = fetch_pruned_height(node, is_stalled).await;
     let mut max_height = pruned_height;
     if node.config.retention_ms.is_some() {
-        let groups = join_all(node.iter_groups().map(|group| fetch_member_heights(&node.network, group))).await;
+        let groups = node.list_groups();
+        let groups = join_all(groups.iter().map(|group| fetch_member_heights(&node.network, group))).await;
         max_height = max_height.max(groups.iter().map(|heights| find_confirmed_height(heights)).min().unwrap_or(0));
     }
     let records = latest.chains.iter().map(|chain| (chain.record.commitment.chain, chain.record.input.number));
@@ -148,11 +163,7 @@ async fn skip_covered_blocks(node: &StorageNode, latest: &FinalizedState, is_sta
 }
 
 /// `is_stalled` is whether the last call has failed before its feed supplied a finalized block.
-async fn follow_blocks(
-    node: &Arc<StorageNode>,
-    may_skip: bool,
-    is_stalled: &mut bool,
-) -> Result<Infallible, RepairError> {
+async fn follow_blocks(node: &Arc<StorageNode>, may_skip: bool, is_stalled: &mut bool) -> Result<(), RepairError> {
     if may_skip {
         // Peers and validators delete only what a snapshot replaces.
         copy_snapshots(node, |_| true).await;
@@ -167,7 +178,7 @@ async fn follow_blocks(
     let committed_numbers = commitments.map(|commitment| (commitment.chain, commitment.block_number)).collect();
     let mut height = node.progress.lock().height;
     let mut feed = node.client.follow(node.client.fetch_state_at(height, &filter).await?, filter, true);
-    loop {
+    while node.find_changed_groups().is_none() {
         let mut blocks = record_ordered_batches(node, feed.next().await?);
         while blocks.len() < MAX_STEP_BLOCKS
             && let Some(event) = feed.next().now_or_never()
@@ -179,7 +190,8 @@ async fn follow_blocks(
         let block_numbers = collect_block_numbers(&node.progress.lock(), &blocks)?;
         let mut silent_members = BTreeSet::new();
         for (group, ordered) in list_ordered_batches(node, &blocks, &committed_numbers) {
-            let group = &last.registry.storage_groups[usize::from(group)];
+            // The members at the time of an old block may have been replaced.
+            let group = &node.get_registry().storage_groups[usize::from(group)];
             silent_members.extend(restore_batches(node, group, ordered).await?);
         }
 
@@ -198,6 +210,7 @@ async fn follow_blocks(
         progress.height = height;
         metrics::gauge!("interlane_storage_repaired_height").set(progress.height as f64);
     }
+    Ok(())
 }
 
 /// Credits the batches of the new head to their uploaders, and returns the blocks that it finalized.

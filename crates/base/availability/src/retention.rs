@@ -84,6 +84,7 @@ pub(crate) async fn maintain_segments(node: Arc<StorageNode>) {
         node.runtime().sleep(MAINTENANCE_INTERVAL).await;
         node.quota.lock().remove_expired(node.get_head_height(), MAINTENANCE_INTERVAL.as_millis() as u64);
         let maintenance = node.access_disk(|node| {
+            let _guard = node.progress_write_lock.lock();
             let progress = node.progress.lock().clone();
             node.batches.write_progress(&progress)?;
             node.batches.flush_indexes()?;

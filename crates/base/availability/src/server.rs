@@ -80,7 +80,7 @@ async fn list_batches(
     peer: NodeId,
     request: ListUnexpiredBatches,
 ) -> Result<BatchList, Refusal> {
-    if !node.iter_groups().any(|group| group.contains(&peer)) {
+    if crate::membership::list_groups(&node.get_registry(), 0, peer).is_disjoint(&node.groups.lock()) {
         return Err(Refusal::Invalid(format!("node {peer} is in none of this node's storage groups")));
     }
     node.access_disk(move |node| node.batches.list_batches(request.min_height, request.cursor)).await

@@ -23,7 +23,7 @@ const MAX_CONCURRENT_CHAINS: usize = 64;
 
 /// A verifier uploads a snapshot once, so a node that was down at that time, or has lost it, gets it from its peers.
 pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
-    while node.base.get().is_none() {
+    while node.base.get().is_none() || node.groups.lock().is_empty() {
         node.runtime().sleep(POLL_INTERVAL).await;
     }
     let mut failed_chains = copy_snapshots(&node, |_| true).await;

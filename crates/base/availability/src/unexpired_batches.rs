@@ -69,7 +69,8 @@ struct BatchCopier<'a> {
 impl BatchCopier<'_> {
     async fn copy_from_peers(&self) {
         let mut copied = BTreeSet::from([self.node.network.node_id()]);
-        let peers = &BTreeSet::from_iter(self.node.iter_groups().flatten().copied()) - &copied;
+        let groups = self.node.list_groups();
+        let peers = &BTreeSet::from_iter(groups.concat()) - &copied;
         let mut copies = FuturesUnordered::from_iter(peers.into_iter().map(|peer| async move {
             let mut byte_count = 0;
             while let Err(error) = self.copy_from_peer(peer, &mut byte_count).await {
@@ -82,7 +83,7 @@ impl BatchCopier<'_> {
             let has_quorum = |group: &Vec<NodeId>| {
                 group.iter().filter(|member| copied.contains(member)).count() >= get_quorum(group.len())
             };
-            if self.node.iter_groups().all(has_quorum) {
+            if groups.iter().all(has_quorum) {
                 self.node.has_unexpired_batches.store(true, Ordering::SeqCst);
             }
             let Some(peer) = copies.next().await else { return };

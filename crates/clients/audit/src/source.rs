@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_follower::{BaseBlock, BaseClient, BaseFeed, VerificationError};
+use interlane_follower::{BaseBlock, BaseClient, BaseFeed, FinalizedState, VerificationError};
 use interlane_network::Network;
 use interlane_primitives::{Batch, Block, Genesis, Hash, Hashable, Height, NodeId};
 use interlane_wire::base::{ChainFilter, GetBlocks};
@@ -27,6 +27,8 @@ pub(crate) struct LogSource {
     finalized: VecDeque<Arc<BaseBlock>>,
     paged_height: Height,
     timeout: Duration,
+    /// Fetched after a failure, because the storage nodes of an old block may have been replaced.
+    latest: Option<FinalizedState>,
 }
 
 impl LogSource {
@@ -34,7 +36,15 @@ impl LogSource {
         let client = BaseClient::new(network, genesis)?;
         let feed = client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
         let timeout = FETCH_TIMEOUT + 4 * genesis.parameters.block_time();
-        Ok(Self { network: network.clone(), client, feed, finalized: VecDeque::new(), paged_height: 0, timeout })
+        Ok(Self {
+            network: network.clone(),
+            client,
+            feed,
+            finalized: VecDeque::new(),
+            paged_height: 0,
+            timeout,
+            latest: None,
+        })
     }
 
     pub fn fetch_finalized_height(&self) -> impl Future<Output = Result<Height, AuditError>> + use<> {
@@ -55,10 +65,14 @@ impl LogSource {
         let runtime = self.network.runtime();
         let deadline = runtime.now() + self.timeout;
         loop {
-            match futures::try_join!(fetch_bodies(&self.client, &bases), fetch_batches(&self.network, &bases)) {
+            let batches = fetch_batches(&self.network, &bases, self.latest.as_ref());
+            match futures::try_join!(fetch_bodies(&self.client, &bases), batches) {
                 Ok((blocks, batches)) => return Ok(LogPage { blocks, batches: batches.into_iter().collect() }),
                 Err(error) if runtime.now() >= deadline => return Err(error),
                 Err(_) => runtime.sleep(RETRY_DELAY).await,
+            }
+            if let Ok(latest) = self.client.fetch_latest_state(&ChainFilter::Only(Default::default())).await {
+                self.latest = Some(latest);
             }
         }
     }
@@ -96,12 +110,18 @@ async fn fetch_bodies(client: &BaseClient, bases: &[Arc<BaseBlock>]) -> Result<V
     Ok(blocks)
 }
 
-async fn fetch_batches(network: &Network, bases: &[Arc<BaseBlock>]) -> Result<Vec<(Hash, Batch)>, AuditError> {
+async fn fetch_batches(
+    network: &Network,
+    bases: &[Arc<BaseBlock>],
+    latest: Option<&FinalizedState>,
+) -> Result<Vec<(Hash, Batch)>, AuditError> {
     let mut digests_by_group = BTreeMap::<&[NodeId], Vec<Hash>>::new();
     for base in bases {
+        let later = latest.filter(|latest| latest.header.block().height > base.header.height);
+        let registry = later.map_or(&base.registry, |latest| &latest.registry);
         for update in &base.chains {
             let group_index = base.registry.chains[usize::from(update.chain.proof.index.0)].storage_group;
-            let digests = digests_by_group.entry(&base.registry.storage_groups[usize::from(group_index)]).or_default();
+            let digests = digests_by_group.entry(&registry.storage_groups[usize::from(group_index)]).or_default();
             digests.extend(update.inputs.iter().flat_map(list_digests));
         }
     }

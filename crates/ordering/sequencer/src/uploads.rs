@@ -7,7 +7,7 @@ use std::time::Duration;
 use interlane_availability::certify_batches;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
-use interlane_primitives::{AvailabilityCertificate, Batch, BatchInfo, Hashable, Manifest, Usage};
+use interlane_primitives::{AvailabilityCertificate, Batch, BatchInfo, Hashable, Manifest, NodeGroup, NodeId, Usage};
 use interlane_runtime::Task;
 use interlane_wire::sequencer::AnnouncedBatch;
 use interlane_wire::sequencer::ShareCertificates;
@@ -124,9 +124,12 @@ async fn complete_upload(
     predecessor: Option<Task>,
     _permit: OwnedSemaphorePermit,
 ) {
-    let (started_at, registry) = (sequencer.runtime().now(), sequencer.base.get_view().registry().clone());
-    let group = &registry.storage_groups[usize::from(upload.manifest.storage_group)];
-    let mut result = certify_batches(&sequencer.network, group, &upload).await;
+    let started_at = sequencer.runtime().now();
+    let certify_upload = async || {
+        let group = select_storage_nodes(&sequencer.base.get_view(), &upload.manifest);
+        certify_batches(&sequencer.network, &group, &upload).await
+    };
+    let mut result = certify_upload().await;
     if let Some(predecessor) = predecessor {
         predecessor.await.ok();
     }
@@ -140,7 +143,7 @@ async fn complete_upload(
         }
         sequencer.runtime().sleep_until(retry_at).await;
         retry_at = sequencer.runtime().now() + RETRY_DELAY;
-        result = certify_batches(&sequencer.network, group, &upload).await;
+        result = certify_upload().await;
     }
     sequencer.batcher.lock().upload_errors.remove(&upload.manifest.storage_group);
     if let Ok(certificate) = result {
@@ -148,6 +151,15 @@ async fn complete_upload(
         sequencer.schedule.lock().record_certificate(sequencer.runtime().now() - started_at);
         share_certificate(&sequencer, Arc::new(certificate));
     }
+}
+
+/// Returns the members of the storage group of `manifest`. New ones wait until their handover is finalized, because a
+/// reorg would void their certificates, and the leader may not have received it.
+fn select_storage_nodes(view: &BaseView, manifest: &Manifest) -> Vec<NodeId> {
+    let group = NodeGroup::Storage(manifest.storage_group);
+    let finalized = view.finalized().registry.get_members(group);
+    let is_accepted = view.registry().find_former_certifiers(manifest) == Some(finalized);
+    if is_accepted { finalized } else { view.registry().get_members(group) }.into()
 }
 
 fn share_certificate(sequencer: &Sequencer, certificate: Arc<AvailabilityCertificate>) {

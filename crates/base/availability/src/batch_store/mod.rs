@@ -45,6 +45,8 @@ const GAP_KEY: &[u8] = b"g";
 const IS_ARCHIVE_KEY: &[u8] = b"a";
 /// Holds [`Progress::pre_upgrade_height`]. Earlier releases lack it.
 const PRE_UPGRADE_HEIGHT_KEY: &[u8] = b"h";
+/// The storage groups that the progress covers. Absent while they are those of the genesis.
+const GROUPS_KEY: &[u8] = b"m";
 const PRUNING_NODES_KEY: &[u8] = b"n";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
@@ -294,6 +296,15 @@ impl BatchStore {
             self.write_progress(&Progress { pre_upgrade_height, ..Progress::default() })?;
         }
         self.write_value(IS_ARCHIVE_KEY, &is_archive)
+    }
+
+    pub fn read_groups(&self) -> io::Result<Option<BTreeSet<u16>>> {
+        self.read_value(GROUPS_KEY)
+    }
+
+    pub fn write_groups(&self, groups: &BTreeSet<u16>) -> io::Result<()> {
+        self.write_value(GROUPS_KEY, &Some(groups))?;
+        self.store.sync()
     }
 
     pub fn read_pruning_nodes(&self) -> io::Result<BTreeSet<NodeId>> {
