@@ -52,7 +52,7 @@ impl CatchUp {
         loop {
             let mut copied_count = 0;
             if let Some(gap) = self.claim_window() {
-                let peer = last_source.take().or_else(|| self.transfer.peers.choose(&mut rng).copied());
+                let peer = last_source.take().or_else(|| self.transfer.peers.list_sources().choose(&mut rng).copied());
                 if let Some(peer) = peer {
                     let copy = runtime.timeout(WINDOW_TIMEOUT, self.copy_window(peer, gap.clone())).await;
                     let result = copy.map_err(|error| error.to_string()).flatten();

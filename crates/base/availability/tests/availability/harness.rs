@@ -8,8 +8,9 @@ use interlane_follower::{BaseClient, ViewWatch};
 use interlane_merkle::MountainRange;
 use interlane_network::Network;
 use interlane_primitives::{
-    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Hashable,
-    Height, Manifest, NodeId, NodeKey, RegistryChange, RegistryOperation, Slot, SlotEntry, Usage, hash_flows,
+    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Genesis,
+    Hashable, Height, Manifest, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation, Slot, SlotEntry, Usage,
+    hash_flows,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
@@ -42,12 +43,23 @@ impl Group {
         retention_ms: Option<u64>,
         certificate_lifetime: u64,
     ) -> Self {
+        let alter = |genesis: &mut Genesis| genesis.parameters.certificate_lifetime = certificate_lifetime;
+        Self::start_with_genesis(simulation, retention_ms, alter).await
+    }
+
+    /// Like [`Self::start`], with the genesis after `alter`.
+    pub async fn start_with_genesis(
+        simulation: Simulation,
+        retention_ms: Option<u64>,
+        alter: impl FnOnce(&mut Genesis),
+    ) -> Self {
         let mut keys = TestNetwork::new(2);
         keys.genesis.parameters.leader_timeout = u64::MAX;
-        keys.genesis.parameters.certificate_lifetime = certificate_lifetime;
+        keys.genesis.parameters.certificate_lifetime = 20;
         keys.genesis.parameters.verifier_change_delay = 10;
         // Commitments never delay a batch here.
         keys.genesis.parameters.max_uncommitted.bytes = 256 << 20;
+        alter(&mut keys.genesis);
         let mut group = Self {
             sequencer: Network::from_genesis(simulation.runtime(), &keys.genesis, Some(keys.sequencers[0].clone())),
             members: keys.genesis.validators.clone(),
@@ -93,6 +105,10 @@ impl Group {
         self.simulation.wait_until(TIMEOUT, || handle.get_readiness().is_ok()).await;
     }
 
+    pub fn get_finalized_registry(&self) -> Arc<Registry> {
+        self.base.as_ref().unwrap().get_view().finalized().registry.clone()
+    }
+
     pub fn connect_as(&self, key: &NodeKey) -> Network {
         Network::from_genesis(self.simulation.runtime(), &self.keys.genesis, Some(key.clone()))
     }
@@ -122,7 +138,10 @@ impl Group {
             let attestation =
                 verifier.key().sign(self.keys.id(), Attestation { commitment_hashes: vec![commitment.compute_hash()] });
             let reports = vec![CommitmentReport { commitment, totals: Vec::new(), flows: Some(flows.clone()) }];
-            verifier.broadcast(&self.members, &PostAttestation { attestation: attestation.into(), reports });
+            verifier.broadcast(
+                &self.keys.genesis.validators,
+                &PostAttestation { attestation: attestation.into(), reports },
+            );
         }
         height
     }
@@ -159,7 +178,7 @@ impl Group {
             head.get_finalized(),
             entries,
         );
-        network.broadcast(&self.members, &PostSlots(vec![Arc::new(slot)]));
+        network.broadcast(&self.keys.genesis.validators, &PostSlots(vec![Arc::new(slot)]));
         let finality = base.wait_until(|view| view.finalized().header.slot_tip.number > head.slot_tip.number);
         network.runtime().timeout(TIMEOUT, finality).await.unwrap().finalized().header.height
     }

@@ -3,5 +3,6 @@
 mod batches;
 mod corruption;
 mod harness;
+mod membership;
 mod rebuilds;
 mod snapshots;

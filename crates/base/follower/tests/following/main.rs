@@ -1,6 +1,7 @@
 //! The light client and the feed, against a recorded log with a reorg and validators that lie about it.
 
 mod newer_rules;
+mod retired_validators;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
