@@ -111,9 +111,10 @@ impl Epocher for TentativeEnd {
     }
 
     fn last(&self, epoch: Epoch) -> Option<Height> {
-        // A committed entry that ends the epoch also stops this engine, so a committed index was another branch's end.
+        // An index at which another entry is committed was the end of an abandoned branch.
         let last_index = self.last_index.load(Ordering::Relaxed);
-        let last_index = if last_index > *self.progress.tip_index.borrow() { last_index } else { OPEN_END };
+        let is_possible = last_index > *self.progress.tip_index.borrow() || self.progress.is_epoch_end(last_index);
+        let last_index = if is_possible { last_index } else { OPEN_END };
         (epoch.get() == self.epoch.number).then(|| Height::new(last_index))
     }
 }

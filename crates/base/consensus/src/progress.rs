@@ -49,6 +49,10 @@ pub(crate) struct Progress {
 }
 
 impl Progress {
+    pub fn is_epoch_end(&self, index: u64) -> bool {
+        self.epoch_end_index.load(Ordering::Relaxed) == index
+    }
+
     pub fn observe_stored_header(&self, header: &Header) {
         if header.decode_next_epoch().is_some() {
             self.epoch_end_index.fetch_max(header.log_index, Ordering::Relaxed);
@@ -89,7 +93,7 @@ impl Reporter for EntryReporter {
         let index = match update {
             Update::Tip(round, index, _) => {
                 self.0.finalized_round.send_replace(round);
-                if self.0.epoch_end_index.load(Ordering::Relaxed) == index.get() {
+                if self.0.is_epoch_end(index.get()) {
                     self.0.epoch_end_signal.notify_one();
                 }
                 index.get()
