@@ -25,6 +25,8 @@ pub(crate) fn collect_keys(epoch: &ValidatorEpoch) -> Result<Set<PublicKey>, Log
     Ok(Set::from_iter_dedup(keys.collect::<Result<Vec<_>, _>>()?))
 }
 
+type EpochScheme = (Epoch, Arc<Scheme>);
+
 /// The epochs that handovers prove, for marshal.
 ///
 /// Marshal asks only about entries at or below a verified finalization. Their epochs are known, so no answer changes.
@@ -32,7 +34,7 @@ pub(crate) fn collect_keys(epoch: &ValidatorEpoch) -> Result<Set<PublicKey>, Log
 pub(crate) struct ProvenEpochs {
     network_id: NetworkId,
     epochs: ValidatorEpochs,
-    last_used_scheme: Arc<Mutex<Option<(Epoch, Arc<Scheme>)>>>,
+    last_used_scheme: Arc<Mutex<Option<EpochScheme>>>,
 }
 
 impl ProvenEpochs {

@@ -23,7 +23,7 @@ impl NodeSource for NodeContext {
     }
 
     fn list_validators(&self) -> Vec<NodeId> {
-        self.base_client.validators().to_vec()
+        self.base_client.list_recipients()
     }
 
     fn get_base_timestamp_ms(&self) -> u64 {

@@ -103,7 +103,7 @@ fn epochs_of_one_entry_follow_each_other_and_leave_no_journals_behind() {
     Simulation::run(3, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         let mut measure_state_bytes = async |epoch_count| {
-            let epoch = (0..epoch_count).map(|_| cluster.plan_handover(&[0, 1, 2, 3])).last().unwrap();
+            let epoch = (0..epoch_count).map(|_| cluster.plan_handover(&[0, 1, 2, 3])).max().unwrap();
             cluster.wait_for_epoch(epoch, &[0, 1, 2, 3]).await;
             // A start writes an image of the whole state to one of two files, after its length.
             for _ in 0..2 {
