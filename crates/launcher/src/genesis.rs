@@ -3,8 +3,8 @@
 use std::{collections::BTreeMap, path::Path};
 
 use interlane_primitives::{
-    ChainGenesis, ChainSpec, GATEWAY_ADDRESS, Genesis, NodeId, Registry, RulesSchedule, RulesVersion,
-    codec::PROTOCOL_VERSION, get_fault_tolerance,
+    ChainGenesis, ChainSpec, ConsensusParameters, GATEWAY_ADDRESS, Genesis, Membership, NodeId, Registry,
+    RulesSchedule, RulesVersion, codec::PROTOCOL_VERSION, get_fault_tolerance,
 };
 use interlane_rpc_types::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, PeerAddresses, format_rpc_url};
 use interlane_settlement::safety::{PUBLIC_ACCOUNTS, list_risks};
@@ -69,6 +69,9 @@ pub(crate) fn assemble_network_with_rules(
         });
     }
 
+    let mut consensus =
+        ConsensusParameters::for_round_trip(topology.round_trip_ms.unwrap_or(0), topology.block_time_ms);
+    consensus.term_length = topology.term_length.unwrap_or(consensus.term_length);
     let governor_count = topology.governors.len();
     // A relayer has no authority. Its entry only keeps it out of the quota that anonymous peers share.
     let addresses = placement.nodes.iter().map(|node| (public_keys[node.name], node.format_public_address(Port::Peer)));
@@ -91,6 +94,7 @@ pub(crate) fn assemble_network_with_rules(
             addresses: addresses.collect(),
             rules: RulesSchedule {
                 fee_changes: topology.list_fee_changes()?,
+                membership: Membership { parameters: consensus, ..Membership::default() },
                 ..RulesSchedule::from_genesis_version(rules_version)
             },
             ..Registry::default()

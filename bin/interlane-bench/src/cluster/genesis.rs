@@ -19,6 +19,7 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
     LocalSpec {
         block_time_ms: workload.base_layer.block_time_ms,
         finality_depth: workload.base_layer.finality_depth,
+        round_trip_ms: workload.network.rtt_ms.iter().flatten().map(|&rtt_ms| rtt_ms as u32).max().filter(|&ms| ms > 0),
         zone_count: topology.zones,
         validator_count: topology.base_nodes.max(4),
         sequencer_count: topology.sequencers.max(3),

@@ -92,10 +92,6 @@ pub(crate) async fn start_engine(
 }
 
 impl Engine {
-    pub fn get_fetch_timeout(&self) -> NonZeroDuration {
-        NonZeroDuration::new_panic(self.config.timeout_margin * 3 + FETCH_RETRY_DELAY)
-    }
-
     /// Returns the handover that starts `epoch`, unless that is the epoch of the genesis.
     pub fn find_handover(&self, epoch: &ValidatorEpoch) -> Option<Handover> {
         self.handovers.epochs().list_handovers(epoch.number, usize::from(epoch.number > 0)).pop()
@@ -165,18 +161,19 @@ impl Engine {
         let (broadcast, buffer) = buffered::Engine::new(context(), broadcast_config);
         broadcast.start(self.transport.open_block_channel());
 
+        let fetch_timeout = self.config.adapt_to_epoch(&self.handovers.epochs().get_newest()).get_fetch_timeout().get();
         let backfill_config = marshal::resolver::p2p::Config {
             public_key,
             peer_provider: self.transport.clone(),
             blocker: self.transport.clone(),
             mailbox_size: MAILBOX_CAPACITY,
-            fetch_timeout: NonZeroDuration::new_panic(self.get_fetch_timeout().get() + MAX_BACKFILL_DURATION),
+            fetch_timeout: NonZeroDuration::new_panic(fetch_timeout + MAX_BACKFILL_DURATION),
             fetch_retry_delay: FETCH_RETRY_DELAY,
             priority_requests: false,
             priority_responses: false,
         };
         let backfill_channel = self.transport.open_backfill_channel();
-        self.network.runtime().spawn(self.transport.clone().expire_backfill_requests(self.get_fetch_timeout().get()));
+        self.network.runtime().spawn(self.transport.clone().expire_backfill_requests(fetch_timeout));
         let backfill = marshal::resolver::p2p::init(context(), backfill_config, backfill_channel);
         actor.start(EntryReporter(self.progress.clone(), store), buffer, backfill);
         mailbox

@@ -5,36 +5,35 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_consensus::marshal::standard::Inline;
-use commonware_consensus::simplex::elector::RoundRobin;
 use commonware_consensus::simplex::{self, Floor, ForwardPolicy, SkipBudget, SkipPolicy};
 use commonware_consensus::types::{Epoch, ViewDelta};
-use commonware_cryptography::Sha256;
-use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_parallel::Sequential;
 use futures::future::join;
 use interlane_primitives::{Hashable, NodeId, ValidatorEpoch};
 use parking_lot::Mutex;
 
-use crate::LogError;
 use crate::adapter::{Context, Inbox, Outbound, VoteObservers, format_journal_partition};
 use crate::application::ApplicationAdapter;
 use crate::boundaries::{TentativeEnd, collect_keys};
 use crate::certificate::Scheme;
 use crate::engine::{Engine, FETCH_RETRY_DELAY, MAILBOX_CAPACITY, Marshal, REPLAY_BUFFER_BYTES, WRITE_BUFFER_BYTES};
+use crate::leader_schedule::LeaderSchedule;
 use crate::peer_exit::watch_peer_exits;
 use crate::progress::{ActivityReporter, EpochProgress};
 use crate::received_votes::ReceivedVotes;
 use crate::rejoin::{JournalSummary, RejoinGuard, VotingStart};
 use crate::view_timeouts::ViewTimeouts;
+use crate::{Config, LogError};
 
 /// Views below the newest finalization whose votes are kept.
 const VIEW_RETENTION: ViewDelta = ViewDelta::new(16);
 
 /// What only a member of the epoch has.
 struct Member {
-    /// In the order in which they lead.
-    leaders: Vec<NodeId>,
+    config: Config,
+    /// By signer index.
+    validators: Arc<[NodeId]>,
     view_timeouts: Arc<Mutex<ViewTimeouts>>,
     /// Absent if the key is known not to have voted in the epoch.
     journal: Option<JournalSummary>,
@@ -54,11 +53,13 @@ impl EpochEngine {
         let (network_id, private_key) = (network.network_id(), network.key().as_private_key().clone());
         let signer = Scheme::signer(network_id.0.as_slice(), keys.clone(), private_key);
         let is_member = signer.is_some();
+        let config = engine.config.adapt_to_epoch(&epoch);
+        let stall_timeout = config.get_certification_timeout() + config.timeout_margin;
         let guard = RejoinGuard {
             engine: engine.clone(),
             context: context.clone(),
             scheme: signer.unwrap_or_else(|| Scheme::verifier(network_id.0.as_slice(), keys.clone())),
-            progress: Arc::new(EpochProgress::default()),
+            progress: Arc::new(EpochProgress::new(LeaderSchedule::new(&epoch, config.block_time, stall_timeout))),
             epoch: epoch.clone(),
         };
         let is_unused = engine.progress.are_later_epochs_unused.load(Ordering::Relaxed);
@@ -68,15 +69,13 @@ impl EpochEngine {
             let channels = engine.transport.open_epoch_channels(epoch.number, &keys, None);
             return Ok(Self { guard, member: None, channels });
         }
-        let mut leaders = Vec::from_iter(keys.iter().map(NodeId::from));
-        // The library's schedule advances by one validator with each epoch.
-        leaders.rotate_left((epoch.number % keys.len() as u64) as usize);
+        let validators = Arc::<[_]>::from_iter(keys.iter().map(NodeId::from));
         let view_timeouts = Arc::new(Mutex::new(ViewTimeouts::new(
-            engine.config.clone(),
+            config.clone(),
             context.clone(),
             guard.progress.clone(),
             engine.stop_delay.clone(),
-            leaders.clone(),
+            validators.to_vec(),
             network.node_id(),
         )));
         let received_votes = ReceivedVotes::serve_peers(network, &context, &epoch, view_timeouts.clone())?;
@@ -84,7 +83,7 @@ impl EpochEngine {
         let observers = VoteObservers { received_votes, view_timeouts: view_timeouts.clone() };
         let channels = engine.transport.open_epoch_channels(epoch.number, &keys, Some(observers));
         let journal = if is_unused { None } else { Some(guard.read_journal().await?) };
-        Ok(Self { guard, member: Some(Member { leaders, view_timeouts, journal }), channels })
+        Ok(Self { guard, member: Some(Member { config, validators, view_timeouts, journal }), channels })
     }
 
     /// Runs until the future is dropped and the context is stopped, or until simplex fails.
@@ -101,12 +100,12 @@ impl EpochEngine {
                 VotingStart::AfterFinalization(finalization) => floor = Floor::Finalized(finalization),
                 VotingStart::AfterView(view) => votes.0.min_vote_view = view + 1,
             }
-            first_proposal_at = runtime.now() + engine.config.timeout_margin;
+            first_proposal_at = runtime.now() + member.config.timeout_margin;
         }
         guard.serve_as_voter();
 
-        let (block_time, timeout_margin) = (engine.config.block_time, engine.config.timeout_margin);
-        let certification_timeout = engine.config.get_certification_timeout();
+        let Config { block_time, timeout_margin, .. } = member.config;
+        let certification_timeout = member.config.get_certification_timeout();
         // The library requires a skip timeout above the certification timeout.
         let skip_timeout = certification_timeout + Duration::from_millis(1);
         let end = TentativeEnd::new(guard.epoch.clone(), engine.progress.clone());
@@ -115,14 +114,14 @@ impl EpochEngine {
         let inline = Inline::new(guard.context.clone(), adapter, marshal, end);
         let simplex_config = simplex::Config {
             scheme: guard.scheme.clone(),
-            elector: RoundRobin::<Sha256>::default(),
+            elector: guard.progress.schedule,
             blocker: engine.transport.clone(),
             automaton: inline.clone(),
             relay: inline.clone(),
             reporter: ActivityReporter {
                 progress: guard.progress.clone(),
                 view_timeouts: member.view_timeouts,
-                validators: guard.scheme.participants().iter().map(NodeId::from).collect(),
+                validators: member.validators.clone(),
                 inner: inline,
             },
             track_historical_votes: true,
@@ -139,7 +138,7 @@ impl EpochEngine {
             timeout_retry: timeout_margin,
             view_retention: VIEW_RETENTION,
             skip: SkipPolicy::Enabled { timeout: skip_timeout, budget: SkipBudget::Participants },
-            fetch_timeout: engine.get_fetch_timeout(),
+            fetch_timeout: member.config.get_fetch_timeout(),
             fetch_retry_delay: FETCH_RETRY_DELAY,
             forward: ForwardPolicy::Disabled,
         };
@@ -147,7 +146,7 @@ impl EpochEngine {
         engine.progress.is_voting.store(true, Ordering::Relaxed);
         let skip_absent_leader = async {
             // Simplex waits for the first leader of an epoch, because it has not yet seen who is active.
-            let first_leader = member.leaders[1 % member.leaders.len()];
+            let first_leader = member.validators[guard.progress.schedule.get_leader_index(1)];
             if member.journal.is_none() && first_leader != engine.network.node_id() {
                 runtime.sleep(block_time).await;
                 if guard.progress.get_current_view() == 1 && !engine.network.is_connected(first_leader) {
@@ -155,7 +154,8 @@ impl EpochEngine {
                 }
             }
         };
-        let exits = watch_peer_exits(&engine.network, &guard.context, &guard.progress, &member.leaders, skip_timeout);
+        let exits =
+            watch_peer_exits(&engine.network, &guard.context, &guard.progress, &member.validators, skip_timeout);
         tokio::select! {
             biased;
             result = task => tracing::error!(?result, "consensus stopped"),

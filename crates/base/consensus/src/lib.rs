@@ -13,6 +13,7 @@ mod certificate;
 mod engine;
 mod entry;
 mod epoch_engine;
+mod leader_schedule;
 mod peer_exit;
 mod peers;
 mod progress;
@@ -36,6 +37,7 @@ pub use adapter::{LOG_DIRECTORY, set_log_aside};
 pub use application::{Ancestry, Application};
 use commonware_consensus::types::Height;
 use commonware_storage::journal;
+use commonware_utils::NonZeroDuration;
 use futures::future::BoxFuture;
 use interlane_handovers::Handovers;
 use interlane_network::Network;
@@ -56,6 +58,9 @@ pub const ENTRIES_PER_SECTION: u64 = 1024;
 /// How far [`Log::find_certified_entry`] searches.
 pub const MAX_CERTIFICATE_DISTANCE: u64 = 255;
 
+/// What a view needs beyond a round trip, for disk syncs and the checks of a block.
+const SYNC_ALLOWANCE: Duration = Duration::from_millis(50);
+
 /// The settings of one validator's replica of the log.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -68,7 +73,7 @@ pub struct Config {
     /// The longest time that [`Application::propose`] waits for its turn.
     pub block_time: Duration,
     /// How late a proposal may be before its view is skipped. A view that takes three times as long is skipped too,
-    /// so it must exceed the validators' round trip plus a disk sync.
+    /// so it must exceed the validators' round trip plus a disk sync. An epoch's `round_trip_ms` can raise it.
     pub timeout_margin: Duration,
     /// The application needs no entry up to this index. The log also remembers what it has pruned or skipped.
     pub pruned_index: u64,
@@ -77,6 +82,17 @@ pub struct Config {
 }
 
 impl Config {
+    /// Returns the settings that apply during `epoch`.
+    fn adapt_to_epoch(&self, epoch: &ValidatorEpoch) -> Self {
+        let round_trip = Duration::from_millis(epoch.parameters.round_trip_ms.into());
+        let min_margin = if round_trip.is_zero() { round_trip } else { round_trip + SYNC_ALLOWANCE };
+        Self { timeout_margin: self.timeout_margin.max(min_margin), ..self.clone() }
+    }
+
+    fn get_fetch_timeout(&self) -> NonZeroDuration {
+        NonZeroDuration::new_panic(self.timeout_margin * 3 + engine::FETCH_RETRY_DELAY)
+    }
+
     fn get_certification_timeout(&self) -> Duration {
         self.block_time + self.timeout_margin * 3
     }
@@ -115,7 +131,7 @@ pub struct Log {
     progress: Arc<Progress>,
     transfer: Arc<EntryTransfer>,
     repair: Arc<Repair>,
-    certification_timeout: Duration,
+    config: Arc<Config>,
 }
 
 impl Log {
@@ -131,8 +147,6 @@ impl Log {
             if config.timeout_margin.is_zero() {
                 return Err(LogError::ZeroTimeoutMargin);
             }
-            let (certification_timeout, keeps_all_entries) =
-                (config.get_certification_timeout(), config.keeps_all_entries);
             let progress = Arc::new(Progress::default());
             let directory = network.runtime().open_directory(LOG_DIRECTORY)?;
             let store = Arc::new(EntryStore::open(directory, config.pruned_index)?);
@@ -145,11 +159,11 @@ impl Log {
                 progress: progress.clone(),
             });
             transfer.serve_peers();
-            let marshal = engine::start_engine(config, application, transfer.clone()).await?;
+            let marshal = engine::start_engine(config.clone(), application, transfer.clone()).await?;
             tip_sync::start_tip_sync(&transfer, &marshal);
             catch_up::start_catch_up(&transfer, &marshal);
-            let repair = Repair::start(transfer.clone(), keeps_all_entries, copied_index);
-            Ok(Self { marshal, progress, transfer, repair, certification_timeout })
+            let repair = Repair::start(transfer.clone(), config.keeps_all_entries, copied_index);
+            Ok(Self { marshal, progress, transfer, repair, config: config.into() })
         })
     }
 
@@ -234,8 +248,8 @@ impl Log {
     }
 
     /// Returns the time after which a view without a certified proposal is skipped.
-    pub fn certification_timeout(&self) -> Duration {
-        self.certification_timeout
+    pub fn get_certification_timeout(&self) -> Duration {
+        self.config.adapt_to_epoch(&self.handovers().epochs().get_newest()).get_certification_timeout()
     }
 
     /// Returns the highest index that is known to be committed. Entries below it may still be missing.

@@ -17,7 +17,7 @@ const DRAIN_DELAY: Duration = Duration::from_millis(5);
 /// Keeps a faulty validator from making the others look inactive again and again.
 const MIN_EXIT_INTERVAL: Duration = Duration::from_secs(10);
 
-/// `validators` are in the order in which they lead. No timeout of simplex may exceed `skip_timeout`.
+/// `validators` are in the order of their signer indexes. No timeout of simplex may exceed `skip_timeout`.
 pub(crate) async fn watch_peer_exits(
     network: &Network,
     context: &Context,
@@ -31,7 +31,7 @@ pub(crate) async fn watch_peer_exits(
             network.runtime().sleep(DRAIN_DELAY).await;
             // Every validator now counts as inactive until its next message.
             context.batcher_clock().advance_time(skip_timeout);
-            if progress.get_current_view() % validators.len() as u64 == index {
+            if progress.schedule.get_leader_index(progress.get_current_view()) == index {
                 context.voter_clock().advance_time(skip_timeout);
             }
             network.runtime().sleep(MIN_EXIT_INTERVAL).await;

@@ -18,6 +18,7 @@ use tokio::sync::Notify;
 
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
+use crate::leader_schedule::LeaderSchedule;
 use crate::store::EntryStore;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteKind;
@@ -61,19 +62,30 @@ impl Progress {
 }
 
 /// What the node knows of the views of one epoch.
-#[derive(Default)]
 pub(crate) struct EpochProgress {
+    pub schedule: LeaderSchedule,
+    /// The highest view that a certificate has ended.
+    ended_view: AtomicU64,
     pub highest_certificate: Mutex<Option<Certificate>>,
 }
 
 impl EpochProgress {
-    /// Returns the view after the highest certified one.
+    pub fn new(schedule: LeaderSchedule) -> Self {
+        Self { schedule, ended_view: AtomicU64::default(), highest_certificate: Mutex::default() }
+    }
+
+    /// Returns the view after the highest one that is certified, or skipped with the rest of its term.
     pub fn get_current_view(&self) -> u64 {
-        self.highest_certificate.lock().as_ref().map_or(0, |certificate| certificate.view().get()) + 1
+        self.ended_view.load(Ordering::Relaxed) + 1
     }
 
     /// Keeps `certificate`, which has been verified, if it has the highest view so far.
     pub fn observe_certificate(&self, certificate: Certificate) {
+        let ended_view = match &certificate {
+            Certificate::Nullification(value) => self.schedule.get_term_end(value.view().get()),
+            _ => certificate.view().get(),
+        };
+        self.ended_view.fetch_max(ended_view, Ordering::Relaxed);
         let mut highest = self.highest_certificate.lock();
         if highest.as_ref().is_none_or(|highest| highest.view() < certificate.view()) {
             metrics::gauge!("interlane_log_certified_view").set(certificate.view().get() as f64);

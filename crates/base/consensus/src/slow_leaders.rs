@@ -9,6 +9,9 @@ use std::time::Duration;
 use interlane_primitives::get_fault_tolerance;
 use interlane_runtime::Instant;
 
+use crate::leader_schedule::LeaderSchedule;
+use crate::vote_mark::VoteKind;
+
 /// A proposal that follows its predecessor by this much more than the block time is late. While the log loses no block,
 /// a round trip to a quorum is allowed on top, for distance.
 const MIN_DELAY: Duration = Duration::from_millis(25);
@@ -36,8 +39,9 @@ struct Leader {
     is_on_probation: bool,
 }
 
-/// Judges validators by their index in the order of leadership. It performs no I/O.
+/// Judges validators by their signer indexes. It performs no I/O.
 pub(crate) struct SlowLeaders {
+    schedule: LeaderSchedule,
     block_time: Duration,
     own_index: usize,
     leaders: Vec<Leader>,
@@ -52,9 +56,10 @@ pub(crate) struct SlowLeaders {
 }
 
 impl SlowLeaders {
-    pub fn new(validator_count: usize, own_index: usize, block_time: Duration) -> Self {
-        let (leaders, last_turn) = (vec![Leader::default(); validator_count], Default::default());
+    pub fn new(schedule: LeaderSchedule, own_index: usize, block_time: Duration) -> Self {
+        let (leaders, last_turn) = (vec![Leader::default(); schedule.get_validator_count()], Default::default());
         Self {
+            schedule,
             block_time,
             own_index,
             leaders,
@@ -68,15 +73,16 @@ impl SlowLeaders {
     }
 
     fn get_leader_index(&self, view: u64) -> usize {
-        (view % self.leaders.len() as u64) as usize
+        self.schedule.get_leader_index(view)
     }
 
     /// Records a vote of the validator at `index`. The leader's vote for a proposal is how the proposal arrives.
-    pub fn record_vote(&mut self, index: usize, view: u64, is_for_proposal: bool, now: Instant) {
+    pub fn record_vote(&mut self, index: usize, view: u64, kind: VoteKind, now: Instant) {
         // A faulty validator must not move the record of turns ahead.
-        if view <= self.entered_view + 1 {
-            self.leaders[index].last_vote_view = view.max(self.leaders[index].last_vote_view);
-            if is_for_proposal && index == self.get_leader_index(view) && view == self.last_turn.0 + 1 {
+        if view <= self.entered_view + self.schedule.get_vote_lookahead() {
+            let last_view = if kind == VoteKind::Nullify { self.schedule.get_term_end(view) } else { view };
+            self.leaders[index].last_vote_view = last_view.max(self.leaders[index].last_vote_view);
+            if kind == VoteKind::Notarize && index == self.get_leader_index(view) && view == self.last_turn.0 + 1 {
                 self.record_turn(view, now);
             }
         }
@@ -106,16 +112,20 @@ impl SlowLeaders {
             }
             self.last_turn.1 = now;
         }
-        self.certified_view = view.max(self.certified_view);
+        let ended_view = if has_proposal { view } else { self.schedule.get_term_end(view) };
+        self.last_turn.0 = ended_view.max(self.last_turn.0);
+        self.certified_view = ended_view.max(self.certified_view);
     }
 
     fn record_turn(&mut self, view: u64, now: Instant) {
         let (previous_view, previous_at) = std::mem::replace(&mut self.last_turn, (view, now));
-        let (index, round_length) = (self.get_leader_index(view), self.leaders.len() as u32);
+        let index = self.get_leader_index(view);
+        let round_length = self.schedule.count_views_since_last_turn();
         let leader = &mut self.leaders[index];
         let round_time = now - std::mem::replace(&mut leader.last_turn_at, now);
         // A validator that has never voted is still starting.
-        if view == previous_view + 1 && self.skipped_view != Some(view) && leader.last_vote_view > 0 {
+        let is_judged = self.skipped_view != Some(view) && !self.schedule.is_term_opening(view);
+        if view == previous_view + 1 && is_judged && leader.last_vote_view > 0 {
             let has_lost_block = round_time > self.block_time * round_length + self.block_time / 2;
             let allowed_delay =
                 MAX_DELAY.min(MIN_DELAY + if has_lost_block { Duration::ZERO } else { self.round_trip });
@@ -146,7 +156,7 @@ impl SlowLeaders {
             .partition(|&other| is_impaired(other, &self.leaders[other]));
         // With more impaired validators the network itself is slow, or needs this leader.
         let spare_count = get_fault_tolerance(self.leaders.len()).saturating_sub(impaired.len());
-        let is_log_advancing = self.notarized_view + self.leaders.len() as u64 > view;
+        let is_log_advancing = self.notarized_view + self.leaders.len() as u64 * self.schedule.get_term_length() > view;
         if index == own_index || spare_count == 0 || !is_log_advancing {
             return false;
         }
@@ -172,17 +182,23 @@ mod tests {
 
     const BLOCK_TIME: Duration = Duration::from_millis(50);
 
+    fn create_judge() -> SlowLeaders {
+        let epoch =
+            interlane_primitives::ValidatorEpoch { validators: vec![Default::default(); 4], ..Default::default() };
+        SlowLeaders::new(LeaderSchedule::new(&epoch, BLOCK_TIME, Duration::MAX), 0, BLOCK_TIME)
+    }
+
     /// Runs views 1 to 4,000 as validator 0, and returns those that it skips. `get_delay_ms` gives how late each view's
     /// proposal is, and `is_voting` whether a validator votes.
     fn list_skipped_views(get_delay_ms: impl Fn(u64) -> u64, is_voting: impl Fn(usize) -> bool) -> Vec<u64> {
-        let (mut judge, mut now) = (SlowLeaders::new(4, 0, BLOCK_TIME), Instant::default());
+        let (mut judge, mut now) = (create_judge(), Instant::default());
         let mut run_view = |view: u64| {
             let is_skipped = judge.enter_view(view, now);
             let has_proposal = !is_skipped && is_voting(view as usize % 4);
             now += if has_proposal { BLOCK_TIME + Duration::from_millis(get_delay_ms(view)) } else { Duration::ZERO };
-            (0..4)
-                .filter(|&index| is_voting(index))
-                .for_each(|index| judge.record_vote(index, view, has_proposal, now));
+            (0..4).filter(|&index| is_voting(index)).for_each(|index| {
+                judge.record_vote(index, view, if has_proposal { VoteKind::Notarize } else { VoteKind::Nullify }, now)
+            });
             judge.record_certificate(view, has_proposal, now);
             is_skipped
         };
@@ -198,11 +214,11 @@ mod tests {
 
     #[test]
     fn leader_that_delays_a_block_without_losing_one_is_skipped() {
-        let (mut judge, mut now) = (SlowLeaders::new(4, 0, BLOCK_TIME), Instant::default());
+        let (mut judge, mut now) = (create_judge(), Instant::default());
         let first_skipped = (1..100).find(|&view| {
             let is_skipped = judge.enter_view(view, now);
             now = now.max(Instant::default() + BLOCK_TIME * (view as u32 + u32::from(view % 4 == 1)));
-            (0..4).for_each(|index| judge.record_vote(index, view, true, now));
+            (0..4).for_each(|index| judge.record_vote(index, view, VoteKind::Notarize, now));
             judge.record_certificate(view, true, now);
             is_skipped
         });

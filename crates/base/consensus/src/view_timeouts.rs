@@ -19,7 +19,7 @@ pub(crate) struct ViewTimeouts {
     config: Config,
     context: Context,
     progress: Arc<EpochProgress>,
-    /// In the order in which they lead.
+    /// By signer index.
     validators: Vec<NodeId>,
     own_index: usize,
     /// The view of each validator's last vote to nullify. The connection authenticates a peer.
@@ -43,7 +43,7 @@ impl ViewTimeouts {
     ) -> Self {
         let own_index = validators.iter().position(|&id| id == own).expect("the node is a validator");
         Self {
-            slow_leaders: SlowLeaders::new(validators.len(), own_index, config.block_time),
+            slow_leaders: SlowLeaders::new(progress.schedule, own_index, config.block_time),
             backoff: TimeoutBackoff::new(
                 validators.len(),
                 config.block_time + config.timeout_margin,
@@ -83,13 +83,15 @@ impl ViewTimeouts {
         self.slow_leaders.record_certificate(view, kind != VoteKind::Nullify, now);
         let factor = self.backoff.record_certificate(view, kind == VoteKind::Finalize, now, &self.stop_delay);
         self.context.voter_clock().set_slowdown(factor);
-        if kind != VoteKind::Notarize {
-            self.enter_view(view + 1);
+        match kind {
+            VoteKind::Notarize => {}
+            VoteKind::Nullify => self.enter_view(self.progress.schedule.get_term_end(view) + 1),
+            _ => self.enter_view(view + 1),
         }
     }
 
     fn record_vote(&mut self, index: usize, VoteId { view, kind }: VoteId) {
-        self.slow_leaders.record_vote(index, view, kind == VoteKind::Notarize, self.context.runtime().now());
+        self.slow_leaders.record_vote(index, view, kind, self.context.runtime().now());
         if kind == VoteKind::Nullify {
             self.nullify_views[index] = view;
         }
@@ -101,7 +103,7 @@ impl ViewTimeouts {
         if view == self.progress.get_current_view() {
             self.entered_view = view;
             if self.slow_leaders.enter_view(view, self.context.runtime().now()) {
-                let leader = self.validators[(view % self.validators.len() as u64) as usize].to_string();
+                let leader = self.validators[self.progress.schedule.get_leader_index(view)].to_string();
                 metrics::counter!("interlane_log_slow_leader_skips_total", "leader" => leader).increment(1);
                 self.context.voter_clock().advance_time(self.config.block_time + self.config.timeout_margin);
             }

@@ -86,8 +86,13 @@ impl Validator {
         let now = self.runtime().now();
         let mut progress = self.progress.lock();
         progress.live_entry_count += u64::from(is_live || is_followed);
-        progress.last_commit_at = now;
+        let commit_interval = now - std::mem::replace(&mut progress.last_commit_at, now);
         drop(progress);
+        if is_live && let Some(epoch) = parent.settlement.header().decode_next_epoch() {
+            let block_interval_ms = block.header.timestamp_ms - parent.settlement.header().timestamp_ms;
+            let commit_interval_ms = commit_interval.as_millis() as u64;
+            tracing::info!(epoch = epoch.number, block_interval_ms, commit_interval_ms, "first block after a handover");
+        }
         self.clock.lock().observe_committed_block(block.header.timestamp_ms);
         self.head_signal.notify_waiters();
         self.evict_invalid_change();

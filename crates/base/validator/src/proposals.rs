@@ -162,7 +162,7 @@ impl Validator {
         let mut delay = self.compute_vote_delay(timestamp_ms, parent);
         self.clock.lock().record_proposal(!delay.is_zero());
         while !delay.is_zero() {
-            if delay > self.log.certification_timeout() {
+            if delay > self.log.get_certification_timeout() {
                 metrics::counter!("interlane_base_future_proposals_total").increment(1);
                 let lead_ms = delay.as_millis() as u64 + self.genesis.parameters.max_clock_skew_ms;
                 tracing::warn!(lead_ms, "the timestamp of a proposal is too far ahead of this clock");

@@ -30,6 +30,9 @@ pub struct LocalSpec {
     pub base_port: u16,
     pub block_time_ms: u64,
     pub finality_depth: u64,
+    /// The longest round trip that is imposed between the zones.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub round_trip_ms: Option<u32>,
     pub zone_count: usize,
     pub validator_count: usize,
     /// With 0, the validators are the one storage group.
@@ -59,6 +62,7 @@ impl Default for LocalSpec {
             base_port: 8500,
             block_time_ms,
             finality_depth,
+            round_trip_ms: None,
             zone_count: 4,
             validator_count: 4,
             storage_count: 0,
@@ -173,6 +177,7 @@ impl LocalSpec {
         Ok(Topology {
             test_network: true,
             block_time_ms: self.block_time_ms,
+            round_trip_ms: self.round_trip_ms,
             finality_depth: self.finality_depth,
             verifier_change_delay: Some(verifier_change_delay),
             operators_per_rollup: self.operators_per_rollup,

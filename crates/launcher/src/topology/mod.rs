@@ -40,6 +40,12 @@ pub struct Topology {
     pub test_network: bool,
     pub block_time_ms: u64,
     pub finality_depth: u64,
+    /// The longest round trip between two hosts. The network's timeouts follow from it. It is not needed in one region.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub round_trip_ms: Option<u32>,
+    /// How many consecutive blocks one validator proposes. The default follows from `round_trip_ms`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub term_length: Option<u32>,
     /// Blocks between the approval of a new verifier set or rollup and its effect. The default is seven days.
     pub verifier_change_delay: Option<u64>,
     pub operators_per_rollup: usize,
@@ -72,6 +78,8 @@ impl Default for Topology {
             test_network: false,
             block_time_ms,
             finality_depth,
+            round_trip_ms: None,
+            term_length: None,
             verifier_change_delay: None,
             operators_per_rollup: 1,
             verifiers_per_rollup: 3,

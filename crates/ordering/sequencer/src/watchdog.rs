@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_primitives::{EpochVote, Hash, Header, Height};
+use interlane_primitives::{ConsensusParameters, EpochVote, Hash, Header, Height};
 use interlane_runtime::Instant;
 use interlane_wire::base::PostEpochVote;
 use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot};
@@ -199,11 +199,18 @@ pub(crate) fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &
 
 /// Returns the base blocks without a slot after which a leader counts as silent.
 pub(crate) fn count_silence_blocks(sequencer: &Sequencer) -> u64 {
-    count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2)
+    count_blocks(sequencer, sequencer.config.silence_timeout_ms).max(2).max(count_delay_blocks(sequencer, 1))
 }
 
 fn count_censorship_blocks(sequencer: &Sequencer) -> u64 {
-    count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4)
+    count_blocks(sequencer, sequencer.config.censorship_timeout_ms).max(4).max(count_delay_blocks(sequencer, 4))
+}
+
+/// Returns the base blocks of `round_trip_count` round trips and one term, for which a proposer can omit every slot.
+fn count_delay_blocks(sequencer: &Sequencer, round_trip_count: u64) -> u64 {
+    let ConsensusParameters { term_length, round_trip_ms } =
+        sequencer.base.get_view().registry().rules.membership.parameters;
+    u64::from(term_length) + 1 + count_blocks(sequencer, round_trip_count * u64::from(round_trip_ms))
 }
 
 fn count_blocks(sequencer: &Sequencer, duration_ms: u64) -> u64 {

@@ -19,6 +19,19 @@ pub struct ConsensusParameters {
     pub round_trip_ms: u32,
 }
 
+impl ConsensusParameters {
+    /// The longest term.
+    pub const MAX_TERM_LENGTH: u32 = 64;
+
+    /// Returns the parameters for nodes that are up to `round_trip_ms` apart. A rotation in every view keeps up with
+    /// `block_time_ms` only if that covers the round trip. Otherwise a term lasts for about three round trips.
+    pub fn for_round_trip(round_trip_ms: u32, block_time_ms: u64) -> Self {
+        let view_count = (3 * u64::from(round_trip_ms)).checked_div(block_time_ms).unwrap_or(0);
+        let term_length = view_count.clamp(8, Self::MAX_TERM_LENGTH.into()) as u32;
+        Self { term_length: if u64::from(round_trip_ms) > block_time_ms { term_length } else { 1 }, round_trip_ms }
+    }
+}
+
 impl Default for ConsensusParameters {
     fn default() -> Self {
         Self { term_length: 1, round_trip_ms: 0 }

@@ -32,7 +32,6 @@ macro_rules! require {
 pub(crate) use require;
 
 /// The longest term of a proposer, in views, which bounds how long a faulty one can censor.
-const MAX_TERM_LENGTH: usize = 64;
 const MAX_ROUND_TRIP_MS: u32 = 10_000;
 
 /// Checks that a network can start from `genesis` and keep its promises.
@@ -124,7 +123,7 @@ pub(crate) fn validate_consensus_parameters(parameters: &ConsensusParameters) ->
         round_trip_ms <= MAX_ROUND_TRIP_MS,
         "round_trip_ms is {round_trip_ms}, expected at most {MAX_ROUND_TRIP_MS}"
     );
-    validate_count("term_length", term_length as usize, MAX_TERM_LENGTH)
+    validate_count("term_length", term_length as usize, ConsensusParameters::MAX_TERM_LENGTH as usize)
 }
 
 /// Checks that `activation` may follow `version` and `limits`.

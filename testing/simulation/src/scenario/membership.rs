@@ -2,7 +2,8 @@
 
 use anyhow::{Context, ensure};
 use interlane_primitives::{
-    Fault as BaseFault, FaultRequest, Hashable, NodeGroup, RegistryOperation, RulesActivation, RulesVersion,
+    ConsensusParameters, Fault as BaseFault, FaultRequest, Hashable, NodeGroup, RegistryOperation, RulesActivation,
+    RulesVersion,
 };
 use interlane_wire::base::{PostChange, PostFault};
 use rand::prelude::*;
@@ -113,7 +114,8 @@ impl Driver<'_> {
         };
         let mut operations = Vec::from_iter(added.clone().map(set_address));
         operations.push(RegistryOperation::SetStorageGroup { index: 0, members: ids.clone(), is_immediate });
-        let parameters = Default::default();
+        let parameters =
+            ConsensusParameters { term_length: choose(rng, &[1, 1, 3, 8]), round_trip_ms: choose(rng, &[0, 140]) };
         operations.push(RegistryOperation::SetValidators { validators: ids.clone(), parameters, is_immediate });
         let mut approved = self.cluster.approve_change(operations);
         let (network_id, hash) = (self.cluster.get_network().network_id(), approved.change.compute_hash());

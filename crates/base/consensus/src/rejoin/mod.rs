@@ -33,9 +33,6 @@ use crate::engine::{Engine, Marshal};
 use crate::progress::EpochProgress;
 use crate::vote_mark::{MarkedVotes, VoteId, VoteKind};
 
-/// How far a lost vote can be above the highest certificate of a quorum of peers. A proposer votes in view v while it
-/// holds a certificate for v-2. One of that certificate's honest signers is in the quorum, and holds one for v-4.
-const VIEW_MARGIN: u64 = 4;
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(2);
 /// An operator creates this file beside the key after more than f validators have lost their journals.
 const FORCE_REJOIN_FILE: &str = "force-rejoin";
@@ -158,7 +155,7 @@ impl RejoinGuard {
     /// Removes [`FORCE_REJOIN_FILE`] once a finalization covers every vote that the key can have lost. Until then the
     /// next start needs it too, and the node can restart by itself to rebuild its data.
     fn schedule_force_request_removal(&self) {
-        let last_unsafe_view = self.get_certified_view().unwrap_or(0) + VIEW_MARGIN;
+        let last_unsafe_view = self.get_certified_view().unwrap_or(0) + self.progress.schedule.get_rejoin_margin();
         let last_unsafe_round = Round::new(Epoch::new(self.epoch.number), View::new(last_unsafe_view));
         let (runtime, finalized_round) = (self.context.runtime().clone(), self.engine.progress.finalized_round.clone());
         self.context.runtime().spawn(async move {
@@ -210,11 +207,13 @@ impl RejoinGuard {
         let find_floor = async {
             // The first views of a later epoch get votes before they have any certificate.
             let certified_view = self.fetch_certified_view().await.or((self.epoch.number > 0).then_some(0));
-            let mut last_unsafe_view = certified_view.map_or(0, |view| view + VIEW_MARGIN).max(last_voted_view);
+            let mut last_unsafe_view =
+                certified_view.map_or(0, |view| view + self.progress.schedule.get_rejoin_margin()).max(last_voted_view);
             if last_unsafe_view == 0 {
                 // Peers that have all lost their data answer as those of a new network do.
                 let votes = self.fetch_followed_votes().await;
-                last_unsafe_view = votes.map(|vote| vote.view + VIEW_MARGIN).max().unwrap_or(0);
+                last_unsafe_view =
+                    votes.map(|vote| vote.view + self.progress.schedule.get_rejoin_margin()).max().unwrap_or(0);
             }
             if self.engine.handovers.epochs().get_newest().number > self.epoch.number {
                 return std::future::pending().await;

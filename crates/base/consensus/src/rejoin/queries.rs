@@ -20,7 +20,7 @@ use interlane_wire::Method;
 use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetNewestFinalization, GetReceivedVotes};
 use rand::seq::IteratorRandom;
 
-use super::{REQUEST_TIMEOUT, RejoinGuard, VIEW_MARGIN};
+use super::{REQUEST_TIMEOUT, RejoinGuard};
 use crate::certificate::{Certificate, Finalization, Scheme, decode_finalization};
 use crate::vote_mark::{VoteId, VoteKind};
 
@@ -157,7 +157,10 @@ impl RejoinGuard {
     pub(super) async fn fetch_surviving_view(&self, own_votes: &[VoteId]) -> u64 {
         let expected = self.scheme.participants().len() - self.get_quorum() + 1;
         let sent_votes = own_votes.iter().filter(|vote| vote.kind != VoteKind::Unknown);
-        let mut min_view = sent_votes.map(|vote| vote.view.saturating_sub(VIEW_MARGIN)).max().unwrap_or(0);
+        let mut min_view = sent_votes
+            .map(|vote| vote.view.saturating_sub(self.progress.schedule.get_rejoin_margin()))
+            .max()
+            .unwrap_or(0);
         let start_timeout = || self.context.runtime().sleep(FORCED_LATE_ANSWER_TIMEOUT);
         loop {
             // A survivor that answers after a follower knows at least as much.

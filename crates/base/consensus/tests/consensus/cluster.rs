@@ -15,7 +15,8 @@ use futures::future::BoxFuture;
 use interlane_consensus::{Ancestry, Application, Config, Log};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    Block, Body, ChainId, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey, ValidatorEpoch, codec,
+    Block, Body, ChainId, ConsensusParameters, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey,
+    ValidatorEpoch, codec,
 };
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
@@ -35,8 +36,8 @@ pub fn format_host(replica: usize) -> String {
     format!("replica-{replica}")
 }
 
-/// The validators of each epoch after the first. An entry ends its epoch if the next one is listed.
-type PlannedEpochs = Arc<Mutex<Vec<Vec<NodeId>>>>;
+/// The validators and parameters of each epoch after the first. An entry ends its epoch if the next one is listed.
+type PlannedEpochs = Arc<Mutex<Vec<(Vec<NodeId>, ConsensusParameters)>>>;
 
 fn get_follower_key() -> NodeKey {
     NodeKey::from_secret([9; 32])
@@ -79,9 +80,9 @@ impl Application for PaddedBlocks {
             };
             let number = parent.header.decode_next_epoch().map_or(parent.header.epoch.number, |epoch| epoch.number);
             header.epoch.number = number;
-            if let Some(validators) = self.planned_epochs.lock().get(number as usize).cloned() {
+            if let Some((validators, parameters)) = self.planned_epochs.lock().get(number as usize).cloned() {
                 let first_log_index = header.log_index + 1;
-                let next = ValidatorEpoch { number: number + 1, first_log_index, validators, ..Default::default() };
+                let next = ValidatorEpoch { number: number + 1, first_log_index, validators, parameters };
                 header.rules.added_fields = codec::encode(&next).into();
             }
             Some(create_block(header, self.padding_bytes.load(Ordering::Relaxed)))
@@ -110,6 +111,8 @@ pub struct Cluster {
     pub build_duration: Arc<Mutex<Duration>>,
     /// Selects the votes that no replica receives.
     pub is_vote_dropped: Arc<Mutex<VoteFilter>>,
+    /// Those of the handovers that are planned from now on.
+    pub next_parameters: ConsensusParameters,
     keys: Vec<NodeKey>,
     planned_epochs: PlannedEpochs,
     candidates: Vec<NodeId>,
@@ -127,6 +130,7 @@ impl Cluster {
             padding_bytes: Arc::default(),
             build_duration: Arc::default(),
             is_vote_dropped: Arc::new(Mutex::new(|_| false)),
+            next_parameters: ConsensusParameters::default(),
             keys,
             planned_epochs: Arc::default(),
             candidates: Vec::new(),
@@ -173,7 +177,7 @@ impl Cluster {
     /// Has the next proposal of the newest planned epoch hand over to `replicas`, and returns the new epoch's number.
     pub fn plan_handover(&self, replicas: &[usize]) -> u64 {
         let mut planned_epochs = self.planned_epochs.lock();
-        planned_epochs.push(self.list_ids(replicas));
+        planned_epochs.push((self.list_ids(replicas), self.next_parameters));
         planned_epochs.len() as u64
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use commonware_consensus::simplex::types::Vote;
 use interlane_consensus::{LOG_DIRECTORY, Log};
-use interlane_primitives::{Header, LogCertificate, codec};
+use interlane_primitives::{ConsensusParameters, Header, LogCertificate, codec};
 use interlane_runtime::simulation::{DiskImage, LinkConfig, Simulation};
 use rand::seq::{IteratorRandom, SliceRandom};
 use rand::{Rng, SeedableRng, rngs::StdRng};
@@ -260,6 +260,32 @@ fn a_handover_in_an_abandoned_proposal_does_not_end_the_epoch() {
     });
 }
 
+/// Round trips of 80, 100 and 140 ms. With one of seven validators dead, every quorum spans all three regions.
+#[test]
+fn terms_keep_the_block_time_across_three_regions() {
+    let measure_mean_interval_ms = |parameters: ConsensusParameters| {
+        Simulation::run(14, |simulation| async move {
+            let (mut cluster, members) = (Cluster::start(simulation.clone()).await, [0, 1, 2, 3, 4, 5, 6]);
+            for (source, destination) in members.into_iter().flat_map(|source| members.map(|other| (source, other))) {
+                let latency =
+                    Duration::from_millis([[1, 40, 50], [40, 1, 70], [50, 70, 1]][source % 3][destination % 3]);
+                let link = LinkConfig { latency, ..LinkConfig::default() };
+                simulation.set_link(&format_host(source), &format_host(destination), link);
+            }
+            cluster.next_parameters = parameters;
+            cluster.hand_over(&members).await;
+            cluster.stop_replica(0);
+            let first = cluster.wait_for_agreement().await;
+            (cluster.read_header(1, first.log_index + 200).await.timestamp_ms - first.timestamp_ms) / 200
+        })
+    };
+    let with_terms = ConsensusParameters::for_round_trip(140, BLOCK_TIME.as_millis() as u64);
+    let [rotating_ms, terms_ms] =
+        [ConsensusParameters { term_length: 1, ..with_terms }, with_terms].map(measure_mean_interval_ms);
+    println!("{rotating_ms} {terms_ms}");
+    assert!(terms_ms < 75 && rotating_ms > 100, "intervals: {terms_ms} ms with terms, {rotating_ms} ms without");
+}
+
 /// `HANDOVER_SEEDS` raises the number of seeds.
 #[test]
 fn random_faults_around_handovers_cause_no_conflict_and_no_halt() {
@@ -270,10 +296,11 @@ fn random_faults_around_handovers_cause_no_conflict_and_no_halt() {
             let latency = Duration::from_millis(rng.random_range(1..40));
             simulation.set_default_link(LinkConfig { latency, jitter: latency, ..LinkConfig::default() });
             let mut previous = vec![0, 1, 2, 3];
-            for _ in 0..6 {
+            for round in 0..6 {
                 let member_count = rng.random_range(4..=7);
                 let mut members = (0..REPLICA_COUNT).choose_multiple(&mut rng, member_count);
                 members.shuffle(&mut rng);
+                cluster.next_parameters.term_length = [1, 1, 3, 8][(seed as usize + round) % 4];
                 cluster.prepare_members(&members).await;
                 let is_voting = |replica: &usize| cluster.logs[replica].is_voting();
                 simulation.wait_until(TIMEOUT, || previous.iter().all(is_voting)).await;
