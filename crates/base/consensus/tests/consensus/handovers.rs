@@ -282,7 +282,6 @@ fn terms_keep_the_block_time_across_three_regions() {
     let with_terms = ConsensusParameters::for_round_trip(140, BLOCK_TIME.as_millis() as u64);
     let [rotating_ms, terms_ms] =
         [ConsensusParameters { term_length: 1, ..with_terms }, with_terms].map(measure_mean_interval_ms);
-    println!("{rotating_ms} {terms_ms}");
     assert!(terms_ms < 75 && rotating_ms > 100, "intervals: {terms_ms} ms with terms, {rotating_ms} ms without");
 }
 

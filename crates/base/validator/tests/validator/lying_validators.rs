@@ -84,7 +84,7 @@ pub async fn start_replica(cluster: &mut Cluster, index: usize, application: Arc
     let config = Config {
         pruned_index: 0,
         keeps_all_entries: true,
-        validators: cluster.keys.genesis.validators.clone(),
+        genesis_epoch: cluster.keys.genesis.registry.get_validator_epoch(),
         followers: Vec::new(),
         genesis_block: Arc::new(Block { header: genesis.clone(), body: Body::default() }),
         block_time: cluster.keys.genesis.parameters.block_time(),
