@@ -59,6 +59,13 @@ its expiry would void a whole slot. For the same reason batchers use the new mem
 Repair's progress was one height for all of a node's groups. A node that ran before its approval, or in another group, would have claimed batches that it had never
 compared. The node now stores which groups its progress covers, and starts again when it gains one.
 
+## The holder of each key
+
+The registry knew only hosts, so a change could give a member with two hosts two of four validators, which the genesis would have refused. It now names
+the member of each key, and the checks of a change cover members as well as hosts, also for pending groups. Requiring a name would have broken every documented
+command that adds a node, so an unnamed key counts for the member of its host, as in a topology, and the draft asks for the name. This guards against
+mistakes, not against governors who lie.
+
 ## Not done
 
-A signed change has no expiry; submitting any other change voids it. The registry does not name each node's member.
+A signed change has no expiry; submitting any other change voids it.

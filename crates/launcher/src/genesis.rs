@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, path::Path};
 
 use interlane_primitives::{
-    ChainGenesis, ChainSpec, ConsensusParameters, GATEWAY_ADDRESS, Genesis, Membership, NodeId, Registry,
+    ChainGenesis, ChainSpec, ConsensusParameters, Feature, GATEWAY_ADDRESS, Genesis, Membership, NodeId, Registry,
     RulesSchedule, RulesVersion, codec::PROTOCOL_VERSION, get_fault_tolerance,
 };
 use interlane_rpc_types::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkFile, PeerAddresses, format_rpc_url};
@@ -75,6 +75,8 @@ pub(crate) fn assemble_network_with_rules(
     let governor_count = topology.governors.len();
     // A relayer has no authority. Its entry only keeps it out of the quota that anonymous peers share.
     let addresses = placement.nodes.iter().map(|node| (public_keys[node.name], node.format_public_address(Port::Peer)));
+    let named_nodes = placement.nodes.iter().filter(|_| rules_version.has(Feature::Membership));
+    let key_holders = named_nodes.map(|node| (public_keys[node.name], node.host.member().trim().to_owned())).collect();
     let genesis = Genesis {
         protocol_version: PROTOCOL_VERSION,
         timestamp_ms,
@@ -94,7 +96,7 @@ pub(crate) fn assemble_network_with_rules(
             addresses: addresses.collect(),
             rules: RulesSchedule {
                 fee_changes: topology.list_fee_changes()?,
-                membership: Membership { parameters: consensus, ..Membership::default() },
+                membership: Membership { parameters: consensus, key_holders, ..Membership::default() },
                 ..RulesSchedule::from_genesis_version(rules_version)
             },
             ..Registry::default()

@@ -20,12 +20,12 @@ const text = P.string(P.U32LE);
 const integer = P.apply(P.U64LE, { encode: Number, decode: (value: number) => BigInt(value) });
 const amount = P.apply(P.U128LE, { encode: String, decode: (value: string) => BigInt(value) });
 const nodeIds = defineList(hash);
-const addressMap = P.apply(defineList(struct({ node: hash, address: text })), {
-  encode: (entries) => Object.fromEntries(entries.map(({ node, address }) => [node, address])),
+const textByNode = P.apply(defineList(struct({ node: hash, value: text })), {
+  encode: (entries) => Object.fromEntries(entries.map(({ node, value }) => [node, value])),
   decode: (map: Record<string, string>) =>
     Object.keys(map)
       .sort()
-      .map((node) => ({ node: node as Hash, address: map[node] })),
+      .map((node) => ({ node: node as Hash, value: map[node] })),
 });
 
 const chainSpec = struct({
@@ -70,6 +70,7 @@ const operation = P.mappedTag(u8, {
   setStorageGroup: [12, struct({ index: u16, members: nodeIds, isImmediate: P.bool })],
   cancelMembers: [13, nodeGroup],
   setGovernors: [14, struct({ governors: nodeIds, threshold: u16 })],
+  setKeyHolder: [15, struct({ node: hash, member: text })],
 });
 
 const registryFields = struct({
@@ -81,7 +82,7 @@ const registryFields = struct({
   storageGroups: defineList(nodeIds),
   governors: nodeIds,
   governorThreshold: u16,
-  addresses: addressMap,
+  addresses: textByNode,
   // Empty in a genesis, so it is never read from JSON.
   scheduled: defineList(struct({ height: integer, operation })),
 });
@@ -104,6 +105,7 @@ const membership = struct({
   parameters: consensusParametersCoder,
   pending: defineList(pendingMembers),
   formerStorageGroups: defineList(struct({ index: u16, members: nodeIds, maxExpiryHeight: integer })),
+  keyHolders: textByNode,
 });
 // The last byte of the number of activations flags the membership.
 const rulesSchedule = defineExtended(rulesFields, 3, "membership", membership);

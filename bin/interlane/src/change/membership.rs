@@ -67,6 +67,15 @@ pub enum MembershipOperation {
         #[arg(long)]
         threshold: Option<u16>,
     },
+    /// Name the member that holds nodes' keys, so that no change can give it enough keys to break safety
+    SetMember {
+        /// The member's name, as in the topology
+        #[arg(long, value_name = "NAME", value_parser = super::operation::parse_name)]
+        member: String,
+        /// Its nodes
+        #[arg(value_name = "KEY[@HOST:PORT]", required = true)]
+        nodes: Vec<NodeArgument>,
+    },
 }
 
 #[derive(Clone, Copy, clap::Args)]
@@ -172,6 +181,11 @@ impl MembershipOperation {
                 let new = draft.register_node(new);
                 draft.replace_storage_node(old.id, Some(new), timing)
             }
+            Self::SetMember { member, nodes } => {
+                let nodes = register_nodes(operations, &nodes).into_iter();
+                operations.extend(nodes.map(|node| RegistryOperation::SetKeyHolder { node, member: member.clone() }));
+                Ok(())
+            }
             Self::CancelMembers => {
                 let pending = &registry.rules.membership.pending;
                 pending.first().context("no change of members is pending")?;
@@ -191,6 +205,15 @@ impl MembershipOperation {
             }
         }
     }
+}
+
+/// Describes each node that `changed` adds to `registry` without a member, if other nodes have one.
+pub fn describe_unnamed_nodes<'a>(registry: &'a Registry, changed: &'a Registry) -> impl Iterator<Item = String> + 'a {
+    let key_holders = &changed.rules.membership.key_holders;
+    let is_unnamed = |node: &&NodeId| !key_holders.contains_key(node) && !registry.addresses.contains_key(node);
+    (changed.addresses.keys().filter(is_unnamed).filter(|_| !key_holders.is_empty())).map(|node| {
+        format!("Node {node} has no member; name it with `interlane change set-member --member NAME {node}`.")
+    })
 }
 
 /// Describes what each pending change of members in `registry` waits for.

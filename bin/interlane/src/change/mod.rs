@@ -99,7 +99,9 @@ async fn draft_operation(
             .with_context(|| format!("the operations in {} are not valid", path.display()))?;
     }
     operation.append_to(&mut change.operations, &genesis.parameters, &drafted_registry)?;
-    preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
+    let changed =
+        preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
+    membership::describe_unnamed_nodes(&drafted_registry, &changed).for_each(|description| println!("{description}"));
     println!("{} holds change {} with {} operations.", path.display(), change.sequence, change.operations.len());
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
 }

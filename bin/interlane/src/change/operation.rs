@@ -40,7 +40,7 @@ fn parse_account(text: &str) -> anyhow::Result<Address> {
     Ok(address)
 }
 
-fn parse_name(text: &str) -> anyhow::Result<String> {
+pub(super) fn parse_name(text: &str) -> anyhow::Result<String> {
     ensure!(!text.trim().is_empty(), "it is empty");
     Ok(text.trim().into())
 }

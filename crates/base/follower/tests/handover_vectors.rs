@@ -21,7 +21,8 @@ impl Fixture {
     fn new() -> Self {
         let mut network = TestNetwork::new(0);
         let parameters = ConsensusParameters { term_length: 8, round_trip_ms: 140 };
-        network.genesis.registry.rules.membership.parameters = parameters;
+        let key_holders = network.genesis.validators.iter().copied().zip(["north".into(), "south".into()]).collect();
+        network.genesis.registry.rules.membership = Membership { parameters, key_holders, ..Membership::default() };
         let (mut registry, members) = (network.genesis.registry.clone(), network.genesis.validators[..2].to_vec());
         let create_pending = |group, parameters| PendingMembers {
             group,
@@ -39,6 +40,7 @@ impl Fixture {
                 create_pending(NodeGroup::Storage(1), None),
             ],
             former_storage_groups: vec![FormerStorageGroup { index: 1, members, max_expiry_height: 7 }],
+            key_holders: network.genesis.registry.rules.membership.key_holders.clone(),
         };
         Self { network, registry }
     }

@@ -81,7 +81,7 @@ define_features! {
     V4 {
         /// A fee that a call forwards raises the price of forwarding on that chain, and not its base fee.
         ForwardingPrice,
-        /// Validators, storage nodes and governors can be replaced.
+        /// Validators, storage nodes and governors can be replaced, and the registry names the holders of keys.
         Membership,
     }
 }

@@ -1,5 +1,7 @@
 //! Changes of the validators and of the storage groups, from their approval until the new members take over.
 
+use std::collections::BTreeMap;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
@@ -65,6 +67,8 @@ pub struct Membership {
     pub pending: Vec<PendingMembers>,
     /// At most one for each group.
     pub former_storage_groups: Vec<FormerStorageGroup>,
+    /// The member of the consortium that holds each node's key. A node may have none.
+    pub key_holders: BTreeMap<NodeId, String>,
 }
 
 /// A pending member's statement that it runs, and holds what its group must hold up to the finalized `height`.

@@ -241,6 +241,11 @@ pub enum RegistryOperation {
         governors: Vec<NodeId>,
         threshold: u16,
     },
+    /// Names the member of the consortium that holds the key of `node`, which must have an address.
+    SetKeyHolder {
+        node: NodeId,
+        member: String,
+    },
 }
 
 /// Operations that the governors approve together.

@@ -72,6 +72,9 @@ fn add_node_defects(registry: &Registry, defects: &mut Vec<String>) {
             defects.push(format!("address {address:?} of node {node} is not a reachable host and port"));
         }
     }
+    for (node, member) in registry.rules.membership.key_holders.iter().filter(|(_, member)| !is_plain_text(member)) {
+        defects.push(format!("member {member:?} of node {node} has an invisible character, or a space at one end"));
+    }
     // A retired key keeps its address, which its successor may use.
     let chain_nodes = registry.chains.iter().flat_map(|chain| chain.operators.iter().chain(&chain.verifiers));
     let active_nodes =

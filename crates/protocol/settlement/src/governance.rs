@@ -92,6 +92,7 @@ fn apply_change(
         | RegistryOperation::FreezeChain(_)
         | RegistryOperation::ResumeChain(_) => !version.has(Feature::ValidatorEmergencyOperations),
         RegistryOperation::SetAddress { .. }
+        | RegistryOperation::SetKeyHolder { .. }
         | RegistryOperation::SetValidators { .. }
         | RegistryOperation::SetStorageGroup { .. }
         | RegistryOperation::CancelMembers(_) => !version.has(Feature::Membership),
@@ -156,6 +157,7 @@ fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
         RegistryOperation::SetValidators { .. }
         | RegistryOperation::SetStorageGroup { .. }
         | RegistryOperation::CancelMembers(_)
+        | RegistryOperation::SetKeyHolder { .. }
         | RegistryOperation::SetGovernors { .. } => Some(Feature::Membership),
         _ => None,
     }
@@ -246,6 +248,9 @@ fn apply_operation(
         RegistryOperation::RevokeVerifier { chain, node } => revoke_verifier(registry, chain, node)?,
         RegistryOperation::ResumeChain(chain) => resume_chain(registry, chain)?,
         RegistryOperation::SetFees { chain, parameters } => append_fee_change(registry, height, chain, parameters)?,
+        RegistryOperation::SetKeyHolder { node, member } => {
+            drop(registry.rules.membership.key_holders.insert(node, member))
+        }
         RegistryOperation::CancelMembers(group) => {
             remove_pending_members(registry, group).ok_or(SettlementError::NoPendingMembers(group))?;
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::address;
-use interlane_primitives::{Address, NodeId, Registry, find_fee_parameters, get_fault_tolerance};
+use interlane_primitives::{Address, NodeGroup, NodeId, Registry, find_fee_parameters, get_fault_tolerance};
 
 use crate::defects::get_endpoint;
 
@@ -46,7 +46,7 @@ pub fn find_dominant_holder(group: &str, holders: &[String], unsafe_count: usize
     Some(format!("{holder} holds {key_count} of the {total} keys of {group}, enough to break safety alone"))
 }
 
-/// Describes every unsafe arrangement in a valid `registry`. It names no members, so a host stands for its member.
+/// Describes every unsafe arrangement in a valid `registry`.
 pub fn list_risks(registry: &Registry) -> Vec<String> {
     let mut risks = Vec::from_iter(find_quorum_risk(registry, "the base validators", registry.validators()));
     for (index, group) in registry.storage_groups.iter().enumerate() {
@@ -56,6 +56,7 @@ pub fn list_risks(registry: &Registry) -> Vec<String> {
         let group = format!("the verifiers of {}", chain.name);
         risks.extend(find_dominant_holder(&group, &list_hosts(registry, &chain.verifiers), chain.threshold.into()));
     }
+    add_member_risks(registry, &mut risks);
     let fee_accounts = registry.chains.iter().map(|chain| (chain.fee_account, "fee account", &chain.name));
     let issuers = registry.assets.iter().map(|asset| (asset.issuer, "issuer", &asset.symbol));
     for (address, purpose, name) in
@@ -92,6 +93,27 @@ fn find_quorum_risk(registry: &Registry, group: &str, members: &[NodeId]) -> Opt
 
 fn list_hosts(registry: &Registry, nodes: &[NodeId]) -> Vec<String> {
     nodes.iter().map(|&node| format!("host {}", get_endpoint(registry, node).0)).collect()
+}
+
+/// A key without a named member counts for that of another key on its host, or else for the host.
+fn add_member_risks(registry: &Registry, risks: &mut Vec<String>) {
+    let key_holders = &registry.rules.membership.key_holders;
+    let members_by_host =
+        BTreeMap::from_iter(key_holders.iter().map(|(&node, member)| (get_endpoint(registry, node).0, member)));
+    let describe_holder = |node: &NodeId| {
+        let host = get_endpoint(registry, *node).0;
+        let member = key_holders.get(node).or(members_by_host.get(&host).copied());
+        member.map_or(format!("host {host}"), |member| format!("member {}", member.to_ascii_lowercase()))
+    };
+    let quorum_groups = std::iter::once(NodeGroup::Validators).chain(registry.iter_storage_groups()).map(|group| {
+        let nodes = registry.get_members(group);
+        (group.to_string(), nodes, get_fault_tolerance(nodes.len()) + 1)
+    });
+    let verifier_groups = (registry.chains[1..].iter())
+        .map(|chain| (format!("the verifiers of {}", chain.name), &chain.verifiers[..], chain.threshold.into()));
+    for (group, nodes, unsafe_count) in quorum_groups.chain(verifier_groups).filter(|_| !key_holders.is_empty()) {
+        risks.extend(find_dominant_holder(&group, &Vec::from_iter(nodes.iter().map(describe_holder)), unsafe_count));
+    }
 }
 
 /// A node runs one role, so a key with two leaves one of them unserved. Validators can also be a storage group.

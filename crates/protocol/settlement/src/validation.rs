@@ -31,7 +31,6 @@ macro_rules! require {
 }
 pub(crate) use require;
 
-/// The longest term of a proposer, in views, which bounds how long a faulty one can censor.
 const MAX_ROUND_TRIP_MS: u32 = 10_000;
 
 /// Checks that a network can start from `genesis` and keep its promises.
@@ -55,11 +54,12 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         let unknown = change.chain.filter(|&chain| registry.find_chain(chain).is_none());
         require!(unknown.is_none(), "the fee parameters name unknown chain {}", unknown.unwrap_or_default());
     }
-    let membership = Membership { parameters: registry.rules.membership.parameters, ..Membership::default() };
+    let Membership { parameters, key_holders, .. } = registry.rules.membership.clone();
+    let membership = Membership { parameters, key_holders, ..Membership::default() };
     validate_consensus_parameters(&membership.parameters)?;
     require!(
         membership == Membership::default() || rules_version.has(Feature::Membership),
-        "consensus parameters need rules version 4, but the genesis has version {rules_version}"
+        "consensus parameters and key holders need rules version 4, but the genesis has version {rules_version}"
     );
     require!(
         registry.rules
@@ -162,6 +162,10 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
         let has_port =
             address.rsplit_once(':').is_some_and(|(host, port)| !host.is_empty() && port.parse::<u16>().is_ok());
         require!(has_port && address.len() <= MAX_NAME_BYTES, "address {address:?} of node {node} is not host:port");
+    }
+    for (node, member) in &registry.rules.membership.key_holders {
+        require!(registry.addresses.contains_key(node), "node {node} of member {member:?} has no address");
+        validate_count(&format!("the length of the member of node {node}"), member.len(), MAX_NAME_BYTES)?;
     }
     validate_group(registry, "sequencers", &registry.sequencers)?;
     validate_count("leader_count", registry.leader_count.into(), registry.sequencers.len())?;

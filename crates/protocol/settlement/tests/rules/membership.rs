@@ -337,3 +337,29 @@ fn without_governors_a_quorum_of_validators_replaces_members_but_appoints_none()
     let operations = vec![SetGovernors { governors: list_ids(&new_key), threshold: 1 }];
     assert_eq!(harness.apply_signed(operations, &[&validators, &new_key]).err(), Some(Error::NoGovernors));
 }
+
+#[test]
+fn no_change_gives_one_member_enough_keys_to_break_safety() {
+    let mut harness = Harness::with_genesis(|genesis| genesis.fault_key = None);
+    let (validators, verifiers) = (harness.network.validators.clone(), harness.network.verifiers.clone());
+    let name = |key: &NodeKey, member: &str| SetKeyHolder { node: key.id(), member: member.into() };
+    harness.apply_change(vec![name(&validators[0], "North"), name(&verifiers[0], "north")]).unwrap();
+    let (new_key, replacement) = ([create_key(0)], create_replacement(&harness, false));
+    let beside_verifier = SetAddress { node: new_key[0].id(), address: "verifier-0:2".into() };
+    for (operation, expected) in [
+        (name(&new_key[0], "NORTH"), "member north holds 2 of the 4 keys of the base validators"),
+        (beside_verifier, "member north holds 2 of the 4 keys of the base validators"),
+        (name(&verifiers[1], "north"), "member north holds 2 of the 3 keys of the verifiers of rollup-0"),
+        (name(&new_key[0], "north\u{200b}"), "invisible character"),
+        (name(&new_key[0], ""), "is 0, expected 1"),
+        (name(&create_key(1), "south"), "has no address"),
+    ] {
+        let result = harness.apply_unanimous([replacement.clone(), vec![operation]].concat(), &new_key);
+        let error = result.err().unwrap().to_string();
+        assert!(error.contains(expected), "{error}");
+    }
+    harness.apply_unanimous([replacement, vec![name(&new_key[0], "south")]].concat(), &new_key).unwrap();
+    // The check also covers the members that are only pending.
+    let error = harness.apply_change(vec![name(&validators[1], "south")]).err().unwrap().to_string();
+    assert!(error.contains("member south holds 2 of the 4 keys"), "{error}");
+}
