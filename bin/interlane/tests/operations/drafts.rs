@@ -6,7 +6,7 @@ use crate::program::{Workspace, wait_until};
 use crate::rules::{list_validator_configs, prepare_network};
 
 /// Returns the genesis registry, and the validators' processes.
-fn start_validators(workspace: &Workspace) -> (Registry, impl Sized) {
+pub fn start_validators(workspace: &Workspace) -> (Registry, impl Sized) {
     let network = prepare_network(workspace, |genesis| genesis.parameters.verifier_change_delay = 1_000_000);
     let commands = list_validator_configs(&network)
         .into_iter()
@@ -16,7 +16,7 @@ fn start_validators(workspace: &Workspace) -> (Registry, impl Sized) {
 }
 
 /// Signs and submits `file`, and returns the registry after it.
-async fn submit_draft(workspace: &Workspace, file: &str, change_count: u64) -> Registry {
+pub async fn submit_draft(workspace: &Workspace, file: &str, change_count: u64) -> Registry {
     workspace.run_command(&format!("change --file {file} sign --key devnet/keys/governor.key")).await;
     workspace.run_command(&format!("change --file {file} submit")).await;
     wait_until(async || {

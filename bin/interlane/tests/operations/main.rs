@@ -7,6 +7,7 @@ mod drafts;
 mod freezing;
 mod full_disk;
 mod load;
+mod members;
 mod memory_limits;
 mod monitoring;
 mod program;
