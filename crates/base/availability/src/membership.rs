@@ -40,6 +40,14 @@ impl StorageNode {
         (groups != *self.groups.lock()).then_some(groups)
     }
 
+    /// Succeeds if the registry gives the node no group. With an empty disk, it knows only those of the genesis at first.
+    pub fn check_idle(&self) -> Result<(), String> {
+        let is_current = self.base.get().is_some() && self.find_changed_groups().is_none();
+        (is_current || self.is_idle.load(Ordering::SeqCst))
+            .then_some(())
+            .ok_or_else(|| "storage has not received the registry that names its groups".into())
+    }
+
     /// Makes `groups` those of the node. Its progress says nothing about an added one, so repair then starts again.
     pub async fn adopt_groups(self: &Arc<Self>, groups: BTreeSet<u16>) -> Result<(), Refusal> {
         if groups == *self.groups.lock() {
@@ -70,6 +78,7 @@ pub(crate) async fn wait_for_group(node: &Arc<StorageNode>) -> Arc<Registry> {
     loop {
         let state = node.client.wait_for_state(0, &ChainFilter::Only(Default::default())).await;
         let groups = list_groups(&state.registry, state.header.block().height, node.network.node_id());
+        node.is_idle.store(groups.is_empty(), Ordering::SeqCst);
         if !groups.is_empty() {
             return state.registry;
         }

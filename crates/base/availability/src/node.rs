@@ -37,6 +37,8 @@ pub(crate) struct StorageNode {
     pub quota: Mutex<UploadQuota>,
     /// The indexes of the storage groups that `progress` covers. Only repair changes them.
     pub groups: Mutex<BTreeSet<u16>>,
+    /// Whether the validators have shown, before the node follows them, that it is in no group.
+    pub is_idle: AtomicBool,
     pub progress: Mutex<Progress>,
     /// Held on a blocking thread from reading `progress` until it is written, so that no reset is overwritten.
     pub progress_write_lock: Mutex<()>,
@@ -83,6 +85,7 @@ impl StorageNode {
             groups: Mutex::new(
                 (batches.read_groups()?).unwrap_or_else(|| list_groups(&genesis.registry, 0, network.node_id())),
             ),
+            is_idle: AtomicBool::new(false),
             progress_write_lock: Mutex::default(),
             progress: Mutex::new(batches.read_progress()?),
             pruning_nodes: Mutex::new(batches.read_pruning_nodes()?),
@@ -178,7 +181,7 @@ impl StorageNode {
 
     pub fn get_readiness(&self) -> Result<(), String> {
         if self.groups.lock().is_empty() {
-            return Ok(());
+            return self.check_idle();
         }
         self.check_repair()?;
         self.check_gap()?;

@@ -107,6 +107,12 @@ fn a_new_member_counts_only_once_it_has_copied_the_batches() {
         group.wait_for_registry(|registry| registry.storage_groups[0] == members).await;
         group.members = members;
         assert!(group.has_batch(3, &create_batch(0)).await);
+
+        // The genesis does not name the node, which must not make it ready with an empty disk.
+        simulation.wipe_disk(&successor.host);
+        let handle = successor.start(&group, Arc::default());
+        simulation.wait_until(TIMEOUT, || handle.get_readiness().is_ok()).await;
+        assert!(group.has_batch(3, &create_batch(0)).await);
     });
 }
 
