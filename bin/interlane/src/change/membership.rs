@@ -1,7 +1,7 @@
 //! Changes of the validators, the storage groups and the governors, as the command line takes and reports them.
 
 use anyhow::{Context, ensure};
-use interlane_primitives::{NodeGroup, NodeId, Registry, RegistryOperation};
+use interlane_primitives::{ConsensusParameters, NodeGroup, NodeId, Parameters, Registry, RegistryOperation};
 
 use super::operation::{NodeArgument, Replacement, register_nodes};
 
@@ -56,6 +56,17 @@ pub enum MembershipOperation {
         #[command(flatten)]
         timing: Timing,
     },
+    /// Start a validator epoch with other consensus parameters
+    SetConsensus {
+        /// The longest round trip between two nodes. It gives the timeouts of validators and sequencers
+        #[arg(long, value_name = "MS")]
+        round_trip_ms: u32,
+        /// How many consecutive blocks one validator proposes [default: derived from the round trip]
+        #[arg(long, value_name = "BLOCKS")]
+        term_length: Option<u32>,
+        #[command(flatten)]
+        timing: Timing,
+    },
     /// Cancel every pending change of the validators and the storage groups
     CancelMembers,
     /// Replace the governors at once. Each added key must sign too
@@ -89,6 +100,8 @@ pub struct Timing {
 struct Draft<'a> {
     operations: &'a mut Vec<RegistryOperation>,
     registry: &'a Registry,
+    /// Those of the next validator epoch.
+    parameters: ConsensusParameters,
 }
 
 impl Draft<'_> {
@@ -108,9 +121,7 @@ impl Draft<'_> {
         println!("{} members of {group} after the change.", members.len());
         self.operations.push(match group {
             NodeGroup::Validators => {
-                let pending = self.registry.find_pending_members(group).and_then(|pending| pending.parameters);
-                let parameters = pending.unwrap_or(self.registry.rules.membership.parameters);
-                RegistryOperation::SetValidators { validators: members, parameters, is_immediate }
+                RegistryOperation::SetValidators { validators: members, parameters: self.parameters, is_immediate }
             }
             NodeGroup::Storage(index) => RegistryOperation::SetStorageGroup { index, members, is_immediate },
         });
@@ -155,8 +166,15 @@ impl Draft<'_> {
 
 impl MembershipOperation {
     /// Appends the registry operations that carry out `self` to the drafted `operations`, which `registry` includes.
-    pub fn append_to(self, operations: &mut Vec<RegistryOperation>, registry: &Registry) -> anyhow::Result<()> {
-        let mut draft = Draft { operations, registry };
+    pub fn append_to(
+        self,
+        operations: &mut Vec<RegistryOperation>,
+        genesis: &Parameters,
+        registry: &Registry,
+    ) -> anyhow::Result<()> {
+        let pending = registry.find_pending_members(NodeGroup::Validators).and_then(|pending| pending.parameters);
+        let mut draft =
+            Draft { operations, registry, parameters: pending.unwrap_or(registry.rules.membership.parameters) };
         match self {
             Self::AddValidator { key, timing } => {
                 let (node, validators) = (draft.register_node(key), registry.get_future_members(NodeGroup::Validators));
@@ -180,6 +198,18 @@ impl MembershipOperation {
             Self::ReplaceStorageNode { replacement: Replacement { old, new }, timing } => {
                 let new = draft.register_node(new);
                 draft.replace_storage_node(old.id, Some(new), timing)
+            }
+            Self::SetConsensus { round_trip_ms, term_length, timing } => {
+                let derived = ConsensusParameters::for_round_trip(round_trip_ms, genesis.block_time_ms);
+                let term_length = term_length.unwrap_or(derived.term_length);
+                draft.parameters = ConsensusParameters { term_length, ..derived };
+                draft.set_members(
+                    NodeGroup::Validators,
+                    registry.get_future_members(NodeGroup::Validators).into(),
+                    timing,
+                );
+                println!("Each validator will propose {term_length} consecutive blocks.");
+                Ok(())
             }
             Self::SetMember { member, nodes } => {
                 let nodes = register_nodes(operations, &nodes).into_iter();

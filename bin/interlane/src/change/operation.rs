@@ -338,7 +338,7 @@ impl Operation {
                 let new = register_nodes(operations, &[new])[0];
                 operations.push(RegistryOperation::ReplaceSequencer { old: old.id, new });
             }
-            Self::Membership(operation) => operation.append_to(operations, registry)?,
+            Self::Membership(operation) => operation.append_to(operations, genesis, registry)?,
             Self::SetFees(args) => args.append_to(operations, registry)?,
             Self::ActivateRules(args) => {
                 operations.retain(|operation| !matches!(operation, RegistryOperation::ActivateRules(_)));

@@ -1,10 +1,10 @@
 //! The commands that change validators, storage groups and governors, against the validators alone.
 
 use interlane_launcher::keys;
-use interlane_primitives::{NodeGroup, NodeId};
+use interlane_primitives::{ConsensusParameters, NodeGroup, NodeId, Registry};
 
 use crate::drafts::{start_validators, submit_draft};
-use crate::program::Workspace;
+use crate::program::{Workspace, wait_until};
 
 fn generate_key(workspace: &Workspace, file: &str) -> NodeId {
     keys::read_or_generate_key(&workspace.get_path(file)).unwrap().id()
@@ -65,4 +65,27 @@ async fn a_change_that_names_a_dead_validator_stays_pending_until_it_is_cancelle
     workspace.run_command("change --file cancel.json cancel-members").await;
     let registry = submit_draft(&workspace, "cancel.json", 2).await;
     assert!(registry.rules.membership.pending.is_empty() && registry.validators() == validators);
+}
+
+#[tokio::test]
+async fn a_running_network_adopts_consensus_parameters() {
+    let workspace = Workspace::new().await;
+    let (genesis, _validators) = start_validators(&workspace);
+    workspace.assert_failure("change set-consensus --round-trip-ms 140 --term-length 0", "term_length is 0").await;
+    workspace.run_command("change set-consensus --round-trip-ms 140 --term-length 6 --immediate").await;
+    for index in 0..3 {
+        workspace.run_command(&format!("change sign --key devnet/keys/base-{index}/node.key")).await;
+    }
+    submit_draft(&workspace, "change.json", 1).await;
+    let epoch = wait_until(async || {
+        let registry: Registry =
+            serde_json::from_str(&workspace.run_command("registry --network network.json").await).unwrap();
+        Some(registry.get_validator_epoch()).filter(|epoch| epoch.number == 1).ok_or(registry.rules.membership.pending)
+    })
+    .await;
+    assert_eq!(epoch.parameters, ConsensusParameters { term_length: 6, round_trip_ms: 140 });
+    assert_eq!(epoch.validators, genesis.validators());
+    // The file lacks the handover.
+    workspace.run_command("change --file fees.json set-fees --min-base-fee 500").await;
+    submit_draft(&workspace, "fees.json", 2).await;
 }
