@@ -1,8 +1,8 @@
 //! Starts the actors that span all epochs, block broadcast and marshal, and then runs one epoch after another.
 
+use std::io;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use commonware_broadcast::buffered;
@@ -16,7 +16,7 @@ use commonware_runtime::buffer::paged::{CacheRef, page_size};
 use commonware_utils::{NZU64, NZUsize, NonZeroDuration};
 use interlane_handovers::Handovers;
 use interlane_network::Network;
-use interlane_primitives::{Handover, Hashable, ValidatorEpoch};
+use interlane_primitives::{Handover, Hashable, ValidatorEpoch, codec};
 use interlane_runtime::ExitRequest;
 
 use crate::adapter::{BlobStore, Context, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport};
@@ -36,7 +36,7 @@ pub(crate) const MAILBOX_CAPACITY: NonZeroUsize = NZUsize!(1024);
 /// Views below an acknowledged entry whose candidate blocks are kept. The committed ones are in the archive by then,
 /// and consensus pauses whenever the cache is written anew (`journal/decisions/log-storage.md`).
 const BLOCK_CACHE_RETENTION: ViewDelta = ViewDelta::new(1);
-const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const HANDOVERS_PARTITION_SUFFIX: &str = "handovers";
 pub(crate) const FETCH_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// Bounds a request for an entry to a peer that keeps sending. One that is idle fails after the fetch timeout.
 const MAX_BACKFILL_DURATION: Duration = Duration::from_secs(30);
@@ -65,10 +65,11 @@ pub(crate) async fn start_engine(
     transfer: Arc<EntryTransfer>,
 ) -> Result<Marshal, LogError> {
     let EntryTransfer { network, handovers, peers, store, progress } = &*transfer;
-    let (runtime, epoch) = (network.runtime(), handovers.epochs().get_newest());
+    let (runtime, blobs) = (network.runtime(), BlobStore::open(network.runtime())?);
+    read_journaled_handovers(&blobs, handovers)?;
+    let epoch = handovers.epochs().get_newest();
+    journal_handovers(&blobs, handovers, epoch.number)?;
     peers.set_validators(&epoch, &[]);
-    // Another service of the process may have fetched the newest handover just now.
-    handovers.store_handovers().await?;
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
     let engine = Arc::new(Engine {
         network: network.clone(),
@@ -80,7 +81,7 @@ pub(crate) async fn start_engine(
         stop_delay: Arc::new(StopDelay::new(runtime, store.clone(), config.genesis_block.header.timestamp_ms)),
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
         progress: progress.clone(),
-        blobs: BlobStore::open(runtime)?,
+        blobs,
         config,
     });
     engine.blobs.remove_journals(|number| number < epoch.number);
@@ -89,6 +90,28 @@ pub(crate) async fn start_engine(
     let marshal = engine.start_marshal().await;
     runtime.spawn(Box::pin(engine.run_epochs(epoch, context, epoch_engine, marshal.clone())));
     Ok(marshal)
+}
+
+/// Copies the handovers that the key directory lacks to the journal of `epoch`. They become durable before the first
+/// vote in it, and before the removal of any earlier journal. A sync of the growing file could take a second.
+fn journal_handovers(blobs: &BlobStore, handovers: &Handovers, epoch: u64) -> io::Result<()> {
+    let unstored = handovers.list_unstored_handovers();
+    if unstored.is_empty() {
+        return Ok(());
+    }
+    let (file, bytes) = (blobs.open_journal_file(epoch, HANDOVERS_PARTITION_SUFFIX, &[])?, codec::encode(&unstored));
+    file.write_at(0, &bytes).and_then(|()| file.set_length(bytes.len() as u64))
+}
+
+fn read_journaled_handovers(blobs: &BlobStore, handovers: &Handovers) -> io::Result<()> {
+    for epoch in blobs.list_journal_epochs().into_iter().filter(|&epoch| epoch > 0) {
+        let file = blobs.open_journal_file(epoch, HANDOVERS_PARTITION_SUFFIX, &[])?;
+        let journaled: Vec<Handover> =
+            codec::decode(&file.read_at(0, file.get_length()? as usize)?).unwrap_or_default();
+        // If the key directory has lost their predecessors, the peers supply all of them.
+        journaled.iter().try_for_each(|handover| handovers.add_handover(handover)).ok();
+    }
+    Ok(())
 }
 
 impl Engine {
@@ -204,13 +227,11 @@ impl Engine {
             self.report_handover(&previous, &epoch);
             let (stopping, blobs) = (std::mem::replace(&mut context, self.create_context()), self.blobs.clone());
             let stopped = runtime.spawn(async move { stopping.stop_tasks().await });
-            // After a power loss the node must find either this epoch, or the journal of the previous one.
-            while let Err(error) = self.handovers.store_handovers().await {
-                tracing::error!(%error, "cannot store the handover in the key directory, so the validator does not vote");
-                self.progress.is_voting.store(false, Ordering::Relaxed);
-                runtime.sleep(STORE_RETRY_DELAY).await;
-            }
-            epoch_engine = match EpochEngine::open(&self, context.clone(), epoch.clone()).await {
+            let open_epoch = async {
+                journal_handovers(&blobs, &self.handovers, epoch.number)?;
+                EpochEngine::open(&self, context.clone(), epoch.clone()).await
+            };
+            epoch_engine = match open_epoch.await {
                 Ok(epoch_engine) => epoch_engine,
                 Err(error) => return runtime.request_exit(ExitRequest::Error(error.to_string())),
             };

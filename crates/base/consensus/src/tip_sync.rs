@@ -72,7 +72,7 @@ async fn record_committed_handovers(transfer: Arc<EntryTransfer>) {
     loop {
         if should_check
             && let Some((header, finalization)) = transfer.read_newest_commit()
-            && header.decode_next_epoch().is_some_and(|next| next.number > handovers.epochs().get_newest().number)
+            && header.decode_next_epoch().is_some()
             && let Err(error) =
                 handovers.add_handover(&Handover { header, certificate: encode_finalization(&finalization) })
         {

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 /// The file holds two copies of the version, the epoch, the votes and a checksum.
 const FORMAT_VERSION: u8 = 3;
-/// The same without the epoch, which is 0. It stays in use until the first handover.
+/// The same without the epoch, which is 0, and padded to the same size. It stays in use until the first handover.
 const FIRST_EPOCH_FORMAT_VERSION: u8 = 2;
 /// The file holds the version and the votes.
 const UNCHECKED_FORMAT_VERSION: u8 = 1;
@@ -48,13 +48,15 @@ struct Mark {
     votes: RecordedVotes,
 }
 
-/// The encoding is shorter than one sector, so overwriting it is atomic. It grows once, at the first handover, by less
-/// than one copy: whichever length a power loss leaves, the first copy is whole.
+/// The encoding has a fixed size below one sector, so overwriting it is atomic, and its sync waits for no other file.
 fn encode_mark(mark: &Mark) -> Vec<u8> {
-    match mark.epoch {
-        0 => encode_with_checksum(&(FIRST_EPOCH_FORMAT_VERSION, mark.votes)).repeat(2),
-        _ => encode_with_checksum(&(FORMAT_VERSION, mark)).repeat(2),
+    let mut bytes = encode_with_checksum(&(FORMAT_VERSION, mark)).repeat(2);
+    if mark.epoch == 0 {
+        let length = bytes.len();
+        bytes = encode_with_checksum(&(FIRST_EPOCH_FORMAT_VERSION, mark.votes)).repeat(2);
+        bytes.resize(length, 0);
     }
+    bytes
 }
 
 fn decode_mark(bytes: &[u8]) -> Option<Mark> {
@@ -119,10 +121,14 @@ impl VoteMark {
         }
         // Overwriting the mark is atomic only if that keeps its length.
         let encoded = votes.as_ref().map(encode_mark).unwrap_or_default();
-        if bytes.as_ref() != Some(&encoded) {
+        if !bytes.as_ref().is_some_and(|bytes| encoded.starts_with(bytes)) {
             directory.write_file(&name, &encoded)?;
         }
         let file = directory.open_file(&name)?;
+        // Padding in place keeps the creation time.
+        if file.get_length()? < encoded.len() as u64 {
+            file.write_at(0, &encoded).and_then(|()| file.sync())?;
+        }
         let mark = Self { runtime: runtime.clone(), directory, name, is_copy, file, mark: Mutex::new(votes) };
         if !is_copy && origin != Some(read_creation_time_ns(&mark.directory, &mark.name)) {
             mark.write_origin()?;
@@ -200,14 +206,10 @@ mod tests {
 
     #[test]
     fn a_truncated_or_zeroed_mark_is_intact_or_missing() {
-        for mark in MARKS {
+        for (mark, copy_length) in MARKS.into_iter().zip([81, 89]) {
             let bytes = encode_mark(&mark);
             for length in 0..bytes.len() {
-                assert_eq!(
-                    decode_mark(&bytes[..length]),
-                    (length >= bytes.len() / 2).then_some(mark),
-                    "length {length}"
-                );
+                assert_eq!(decode_mark(&bytes[..length]), (length >= copy_length).then_some(mark), "length {length}");
             }
             assert_eq!(decode_mark(&vec![0; bytes.len()]), None);
         }

@@ -4,6 +4,7 @@
 //! one reachable node of any role leads from the genesis to the current validators, and it need not be trusted.
 
 use std::io;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -34,7 +35,9 @@ struct Shared {
     growth: Watch<()>,
     /// A client has no key directory.
     directory: Option<Directory>,
+    /// Held during a write.
     stored: Mutex<StoredPrefix>,
+    stored_count: AtomicU64,
 }
 
 /// A handle of the process's handovers. They are served and stored until the last handle is dropped.
@@ -52,9 +55,15 @@ impl Handovers {
             network.serve_calls(move |_, GetHandovers { first_epoch }| {
                 std::future::ready(Ok(served.list_handovers(first_epoch, MAX_HANDOVERS)))
             });
-            let growth = Watch::default();
-            let shared =
-                Arc::new(Shared { runtime: runtime.clone(), epochs, growth, directory, stored: stored.into() });
+            let (growth, stored_count) = (Watch::default(), stored.handover_count.into());
+            let shared = Arc::new(Shared {
+                runtime: runtime.clone(),
+                epochs,
+                growth,
+                directory,
+                stored: stored.into(),
+                stored_count,
+            });
             runtime.spawn(store_new_handovers(runtime.clone(), Arc::downgrade(&shared)));
             shared
         }))
@@ -84,11 +93,18 @@ impl Handovers {
             if let Err(error) = handovers.iter().try_for_each(|handover| self.add_handover(handover)) {
                 tracing::debug!(%peer, %error, "invalid handover");
             }
+            // A light client may have added the peer's newest handover, which nothing has announced yet.
+            self.0.growth.send_replace(());
             let newest_number = self.0.epochs.get_newest().number;
             if newest_number + 1 < request.first_epoch + MAX_HANDOVERS as u64 {
                 return newest_number > initial_number;
             }
         }
+    }
+
+    /// Returns the handovers that are not durable yet, in order.
+    pub fn list_unstored_handovers(&self) -> Vec<Handover> {
+        self.0.epochs.list_handovers(self.0.stored_count.load(Ordering::SeqCst) + 1, usize::MAX)
     }
 
     /// Makes every known handover durable.
@@ -99,7 +115,7 @@ impl Handovers {
 
     fn write_handovers(&self) -> io::Result<()> {
         let mut stored = self.0.stored.lock();
-        let handovers = self.0.epochs.list_handovers(stored.handover_count + 1, usize::MAX);
+        let handovers = self.list_unstored_handovers();
         if let Some(directory) = self.0.directory.as_ref().filter(|_| !handovers.is_empty()) {
             if stored.handover_count == 0 {
                 // A damaged file may refuse writes.
@@ -111,6 +127,7 @@ impl Handovers {
             stored.byte_count += bytes.len() as u64;
         }
         stored.handover_count += handovers.len() as u64;
+        self.0.stored_count.store(stored.handover_count, Ordering::SeqCst);
         Ok(())
     }
 }

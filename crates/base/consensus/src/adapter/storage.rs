@@ -3,6 +3,7 @@
 //! The vote journal and marshal's caches are synced several times in each view, so each is a [`MemoryDirectory`]. They
 //! are separate so that a vote never waits for a block.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -63,6 +64,11 @@ impl BlobStore {
     pub fn open_journal_file(&self, epoch: u64, partition_suffix: &str, name: &[u8]) -> io::Result<Arc<dyn File>> {
         let partition = format!("{}-{partition_suffix}", format_journal_partition(epoch));
         self.journal.open_file(format_file_name(&partition, name))
+    }
+
+    /// Returns the epochs that have files in the journal, in increasing order.
+    pub fn list_journal_epochs(&self) -> BTreeSet<u64> {
+        self.journal.list_files().iter().map(|name| parse_journal_epoch(name)).collect()
     }
 
     /// Removes the journal's files of each epoch that `is_ended` selects.
