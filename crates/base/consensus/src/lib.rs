@@ -7,8 +7,8 @@
 mod adapter;
 mod application;
 mod backfill_requests;
-mod catch_up;
 mod boundaries;
+mod catch_up;
 mod certificate;
 mod engine;
 mod entry;

@@ -19,8 +19,8 @@ use super::storage::retry_while_refused;
 use crate::catch_up::MARSHAL_FETCH_DISTANCE;
 use crate::certificate::{Finalization, Scheme};
 use crate::entry::Entry;
-use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
 use crate::progress::Progress;
+use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
 
 #[derive(Clone)]
 pub(crate) struct MarshalArchive {

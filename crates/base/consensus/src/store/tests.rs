@@ -59,7 +59,7 @@ fn a_start_during_a_catch_up_reads_only_the_entries_that_can_be_torn() {
         Simulation::run(1, async |simulation| {
             insert_entries(&open_archive(&simulation), 0..section_count * ENTRIES_PER_SECTION);
             let directory = simulation.start_process("node").open_directory("log").unwrap();
-            let store = EntryStore::open(directory, 4, 0).unwrap();
+            let store = EntryStore::open(directory, 0).unwrap();
             simulation.take_disk_usage("node");
             store.verify_newest_values();
             simulation.take_disk_usage("node").operation_count
