@@ -80,8 +80,8 @@ async fn report_corrupt_batches(node: &Arc<StorageNode>, segment: u32) -> Result
 
 /// The cursor of `scan` is the chunk that was read last.
 async fn scan_chunks(node: Arc<StorageNode>, mut scan: Scan<(ChainId, Hash)>) {
-    // The genesis does not list an added rollup.
-    while node.require_registry().is_err() {
+    // The genesis does not list an added rollup. A node without a group follows no registry, and has nothing to scan.
+    while node.require_registry().is_err() && !node.is_idle.load(Ordering::SeqCst) {
         node.runtime().sleep(POLL_INTERVAL).await;
     }
     loop {

@@ -163,3 +163,16 @@ fn a_member_of_another_group_copies_the_old_batches_also_after_a_restart() {
         });
     }
 }
+
+#[test]
+fn a_node_without_a_group_does_not_keep_its_process_unready() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let (runtime, genesis) = (simulation.start_process("idle"), Arc::new(group.keys.genesis.clone()));
+        let network = Network::from_genesis(&runtime, &genesis, Some(Successor::new(0).key));
+        let handle = interlane_availability::start(&network, genesis, group.config.clone()).unwrap();
+        let is_ready = || handle.get_readiness().is_ok() && runtime.disk_health().check_start_scans().is_ok();
+        simulation.wait_until(TIMEOUT, is_ready).await;
+        assert!(handle.check_membership().is_err());
+    });
+}
