@@ -88,7 +88,7 @@ impl Validator {
         }
         let result = self.get_head().settlement.check_readiness(&signal, &self.signatures);
         result.map_err(|error| Refusal::Invalid(error.to_string()))?;
-        self.pools.control.lock().insert_readiness(signal);
+        self.pools.control.lock().insert_readiness(signal, self.runtime().now());
         Ok(())
     }
 }

@@ -13,6 +13,8 @@ use interlane_wire::Refusal;
 
 /// A vote counts for this long plus one block time, so that two unrelated suspicions do not add up to a majority.
 const VOTE_LIFETIME: Duration = Duration::from_millis(500);
+/// Members repeat their signals at least every second. A handover to members that have stopped since would halt the log.
+const SIGNAL_LIFETIME: Duration = Duration::from_millis(1_500);
 const MAX_FAULT_REQUESTS: usize = 64;
 
 /// Two different slots with one signer, epoch and number.
@@ -28,8 +30,8 @@ pub(crate) struct ControlPool {
     equivocations: BTreeMap<NodeId, [Option<Evidence>; 2]>,
     /// By sequence number. Only the next change of the head is admitted, so there is at most one for each block.
     changes: BTreeMap<u64, ApprovedChange>,
-    /// The newest signal of each pending member.
-    signals: BTreeMap<(NodeGroup, NodeId), Signed<Readiness>>,
+    /// The newest signal of each pending member, with its time of arrival.
+    signals: BTreeMap<(NodeGroup, NodeId), (Signed<Readiness>, Instant)>,
     faults: BTreeMap<u64, Signed<FaultRequest>>,
 }
 
@@ -67,14 +69,22 @@ impl ControlPool {
         self.changes.split_off(&sequence);
     }
 
-    pub fn insert_readiness(&mut self, signal: Signed<Readiness>) {
-        self.signals.insert((signal.value.group, signal.signature.signer), signal);
+    pub fn insert_readiness(&mut self, signal: Signed<Readiness>, now: Instant) {
+        self.signals.insert((signal.value.group, signal.signature.signer), (signal, now));
     }
 
-    /// Hands over each group whose pending members have sent enough signals.
-    pub fn add_handovers(&self, builder: &mut BlockBuilder, parent: &Settlement, verifier: &dyn SignatureVerifier) {
+    /// Hands over each group whose pending members have sent enough recent signals.
+    pub fn add_handovers(
+        &self,
+        builder: &mut BlockBuilder,
+        parent: &Settlement,
+        verifier: &dyn SignatureVerifier,
+        now: Instant,
+    ) {
         for pending in &parent.registry().rules.membership.pending {
             let signals = pending.members.iter().filter_map(|&member| self.signals.get(&(pending.group, member)));
+            let signals =
+                signals.filter(|(_, arrived_at)| now - *arrived_at <= SIGNAL_LIFETIME).map(|(signal, _)| signal);
             let signals = signals.filter(|signal| parent.check_readiness(signal, verifier).is_ok());
             // The members repeat their signals until there are enough.
             let _ = builder.add_readiness(signals.cloned().collect());
@@ -112,7 +122,7 @@ impl ControlPool {
     /// A reorg does not undo a fault request, so those are removed as soon as `head` has them.
     pub fn remove_finalized(&mut self, finalized_registry: &Registry, head: &Settlement) {
         self.changes.retain(|&sequence, _| sequence >= finalized_registry.change_count);
-        self.signals.retain(|&(group, node), signal| {
+        self.signals.retain(|&(group, node), (signal, _)| {
             let is_pending =
                 |registry: &Registry| registry.create_readiness(group, node, signal.value.height).is_some();
             is_pending(finalized_registry) || is_pending(head.registry())

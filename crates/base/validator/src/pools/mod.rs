@@ -70,7 +70,7 @@ impl Pools {
         builder.force_idle_chains();
         self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, self.budget);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
-        self.control.lock().add_handovers(&mut builder, settlement, verifier);
+        self.control.lock().add_handovers(&mut builder, settlement, verifier, now);
         // A full block has no room for the signal, which then waits for this validator's next proposal.
         let _ = builder.signal_support(key);
         Ok(builder.finish())

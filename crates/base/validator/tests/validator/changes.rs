@@ -1,10 +1,14 @@
 //! Registry changes in the validators' pools.
 
-use interlane_primitives::{ApprovedChange, Hash, Hashable, RegistryChange, RegistryOperation, codec};
+use std::time::Duration;
+
+use interlane_primitives::{
+    ApprovedChange, Hash, Hashable, NodeGroup, NodeKey, RegistryChange, RegistryOperation, codec,
+};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Undecoded;
-use interlane_wire::base::{MAX_CHANGE_OPERATIONS, PostChange, PostLedgerTransactions};
+use interlane_wire::base::{MAX_CHANGE_OPERATIONS, PostChange, PostLedgerTransactions, PostReadiness};
 
 use crate::cluster::{Cluster, ROLLUP, TIMEOUT, assert_refused};
 
@@ -83,5 +87,41 @@ fn a_request_is_checked_before_its_malformed_bytes_are_decoded() {
         // The sequence and the operation count, without any operation.
         let change: Undecoded<PostChange> = codec::decode(&codec::encode(&(0u64, MAX_CHANGE_OPERATIONS + 1))).unwrap();
         assert_refused(cluster.call(0, &change).await, "operation count is 131073");
+    });
+}
+
+#[test]
+fn a_handover_does_not_count_the_signal_of_a_node_that_has_stopped() {
+    Simulation::run(2, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        cluster.validators.values().for_each(|(handle, _)| handle.start_readiness_signals(|| true));
+        let new_keys = [100, 101].map(|byte| NodeKey::from_secret([byte; 32]));
+        let mut operations = Vec::from_iter((0..2).map(|index| RegistryOperation::SetAddress {
+            node: new_keys[index].id(),
+            address: format!("new-{index}:1"),
+        }));
+        let validators = cluster.keys.validators.iter().chain(&new_keys).map(NodeKey::id).collect();
+        operations.push(RegistryOperation::SetValidators {
+            validators,
+            parameters: Default::default(),
+            is_immediate: true,
+        });
+        let (change, keys) = (RegistryChange { sequence: 0, operations }, &cluster.keys);
+        let signers = keys.governors.iter().chain(&keys.validators).chain(&new_keys);
+        let signatures = signers.map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
+        cluster.call(0, &PostChange(ApprovedChange { change, signatures })).await.unwrap();
+        cluster.finalize_blocks(20).await;
+
+        for (signers, expected_epoch) in [(&new_keys[..1], 0), (&new_keys[1..], 0), (&new_keys[..], 1)] {
+            let finalized = cluster.feed.view().finalized().clone();
+            for key in signers {
+                let readiness =
+                    finalized.registry.create_readiness(NodeGroup::Validators, key.id(), finalized.header.height);
+                let signal = PostReadiness(key.sign(cluster.keys.id(), readiness.unwrap()));
+                cluster.get_network(key).broadcast(&cluster.keys.genesis.validators, &signal);
+            }
+            cluster.simulation.sleep(Duration::from_secs(3)).await;
+            assert_eq!(cluster.validators[&0].0.get_epoch().number, expected_epoch);
+        }
     });
 }
