@@ -147,7 +147,20 @@ impl Draft<'_> {
         is_member
     }
 
+    /// Fails if a pending or drafted change removes `node` from one of `groups`.
+    fn check_not_leaving(&self, groups: &[NodeGroup], node: NodeId) -> anyhow::Result<()> {
+        for &group in groups.iter().filter(|&&group| self.registry.get_members(group).contains(&node)) {
+            ensure!(
+                self.registry.get_future_members(group).contains(&node),
+                "a pending or drafted change already removes {node} from {group}; to replace that change, draft \
+                 `change cancel-members` first"
+            );
+        }
+        Ok(())
+    }
+
     fn replace_validator(&mut self, old: NodeId, new: Option<NodeId>, timing: Timing) -> anyhow::Result<()> {
+        self.check_not_leaving(&[NodeGroup::Validators], old)?;
         ensure!(self.replace_member(&[NodeGroup::Validators], old, new, timing), "{old} is not a validator");
         self.replace_member(&Vec::from_iter(self.registry.iter_storage_groups()), old, new, timing);
         Ok(())
@@ -155,6 +168,7 @@ impl Draft<'_> {
 
     fn replace_storage_node(&mut self, old: NodeId, new: Option<NodeId>, timing: Timing) -> anyhow::Result<()> {
         let groups = Vec::from_iter(self.registry.iter_storage_groups());
+        self.check_not_leaving(&groups, old)?;
         ensure!(self.replace_member(&groups, old, new, timing), "{old} is in no storage group");
         Ok(())
     }

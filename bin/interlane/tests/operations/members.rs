@@ -62,6 +62,13 @@ async fn a_change_that_names_a_dead_validator_stays_pending_until_it_is_cancelle
         assert_eq!(registry.get_future_members(group), [&validators[1..], &[added]].concat());
     }
 
+    let removal = format!("remove-validator {} --immediate", validators[0]);
+    workspace
+        .assert_failure(&format!("change --file leak.json {removal}"), "draft `change cancel-members` first")
+        .await;
+    workspace.run_command("change --file leak.json cancel-members").await;
+    workspace.run_command(&format!("change --file leak.json {removal}")).await;
+
     workspace.run_command("change --file cancel.json cancel-members").await;
     let registry = submit_draft(&workspace, "cancel.json", 2).await;
     assert!(registry.rules.membership.pending.is_empty() && registry.validators() == validators);
