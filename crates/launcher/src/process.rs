@@ -36,6 +36,7 @@ pub fn run_node_with(
     config_path: &Path,
     start_services: impl AsyncFnOnce(&NodeSetup) -> Result<Services, NodeError>,
 ) -> Result<(), NodeError> {
+    crate::restart::block_pipe_signal();
     let config = NodeConfig::read(config_path)?;
     logging::initialize_logging(&config.settings.process)?;
     // A node that has lost one of its tasks could look healthy while it does nothing.
