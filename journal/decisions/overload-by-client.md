@@ -78,7 +78,7 @@ senders, which wait in the queue for work and not for other nodes. Regular users
 - The first runs assumed the Intel machine's C, and so offered 3 to 7.5 C. Timeouts then fed themselves: the rate fell from 30,000 to 12,000 with the opt-in, and to 5,000 without. So the design does not yet survive 10 C.
 - Runs beside compilers gave the nodes 4 of their 10 cores, and showed nothing.
 - The limits of admission could not see requests that waited in the socket behind 256 slow batches. An overloaded chain's batches now release their permits.
-- With lag control after any wait of 200 ms, `rush.toml` had a p99 of 14 s at its full rate on that machine, which is above what the machine holds. Throttling a burst can only delay it, so it now starts at a backlog of 2 s.
+- With lag control after any wait of 200 ms, `rush.toml` had a p99 of 14 s at its full rate on that machine. There was no control run. Throttling is a suspect, so it now starts at a backlog of 2 s.
 - [The review](review-of-overload.md) found that executed bytes could be refused.
 
 ## Open

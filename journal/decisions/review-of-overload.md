@@ -34,7 +34,7 @@ The changed tests of the send window and of PAY-49 are no weaker than their pred
 | | Fix | Test |
 |---|---|---|
 | 1 | The `pending` nonce is held for at most 2 s | `rpc-signing-window.test.ts` |
-| 2 | Executed bytes pass to admission, and a single send is always checked. Old bytes in a larger call remain open as PAY-50 | `gapped_retries_are_refused_unchecked_only_while_the_chain_is_saturated`, `a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes` |
+| 2 | Executed bytes pass to admission, and a single send is always checked. Old bytes in a larger call remain open as PAY-51 | `gapped_retries_are_refused_unchecked_only_while_the_chain_is_saturated`, `a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes` |
 | 3 | Queued bytes get error 4 with their hash | `queued_bytes_are_not_refused_to_a_call_that_does_not_opt_in` |
 | 4, 6 | Documented. Bytes that have had their turn pass to admission when they are sent again | |
 | 5 | Listed among the formats. Old records are read unchanged, and old programs refuse the whole directory | |

@@ -12,8 +12,7 @@ const WINDOW = 512;
 
 const { network, signalRole } = await startDevnet();
 const { chainId, rpcUrls } = network.rollups[0];
-const call = (method: string, ...parameters: unknown[]) =>
-  getResult(rpcUrls[0], method, ...parameters);
+const call = (method: string, ...parameters: unknown[]) => getResult(rpcUrls[0], method, ...parameters);
 
 test("a stall holds a wallet's fill, and gives out the pending nonce within the clients' timeout", async (context) => {
   const account = privateKeyToAccount(network.accounts[1].privateKey);
@@ -23,17 +22,13 @@ test("a stall holds a wallet's fill, and gives out the pending nonce within the 
     gas: 21_000n,
     maxFeePerGas: 1_000n,
   };
-  const readNonce = () =>
-    call("eth_getTransactionCount", network.accounts[2].address, "pending");
+  const readNonce = () => call("eth_getTransactionCount", network.accounts[2].address, "pending");
   context.after(() => signalRole("sequencer", "SIGCONT"));
   signalRole("sequencer", "SIGSTOP");
   let holdMs = 0;
   for (let nonce = 0; holdMs < 2_000; nonce++) {
     assert(nonce < 8 * WINDOW, "no request was held");
-    const [raw, start] = [
-      await account.signTransaction({ ...fields, nonce }),
-      performance.now(),
-    ];
+    const [raw, start] = [await account.signTransaction({ ...fields, nonce }), performance.now()];
     assert.equal(await readNonce(), "0x0");
     holdMs = performance.now() - start;
     await call("eth_sendRawTransaction", raw);

@@ -201,13 +201,13 @@ fn queued_bytes_are_not_refused_to_a_call_that_does_not_opt_in() {
 }
 
 #[test]
-#[should_panic(expected = "PAY-50")]
+#[should_panic(expected = "PAY-51")]
 fn a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes() {
     run_node(async |node| {
         let (options, transactions) = (node.create_waste().await, sign_transfers(1, 0..2));
         let later = (0..2 * RECENT_GENERATION_LENGTH).map(|index| keccak256(index.to_le_bytes()));
         node.chain.overload.apply_finalized(Vec::from_iter(transactions.iter().map(keccak256).chain(later)).iter());
-        assert_ne!(node.chain.submit_for_client(&transactions, options).await[0], REFUSAL, "PAY-50");
+        assert_ne!(node.chain.submit_for_client(&transactions, options).await[0], REFUSAL, "PAY-51");
     });
 }
 
