@@ -56,11 +56,23 @@ Each row is one run, and ended before the backlog had drained. "Half" is `--time
 | Half, without lag control | 23,700 | 776,000 | 6,175; 7,498; 4,577 | never | 10 |
 | No opt-in | 17,400 | 6.2 million | never; 29,219; never | never | 11 |
 
-The rate exceeds C because C is bound by latency, and larger blocks cost less for each transaction. The gains of the takeover rule, the lanes and the waste limit were not measured separately.
+The design as it is, with released permits, a later start of throttling, a steeper controller and the state on disk, ran on another such machine. That was slower: 930 ms at 24,000 tx/s, and 6,545 at 27,000.
+
+| Workload | Finalized tx/s | Unanswered | p99 (ms): other rollups; inbound; new senders | Regular users (s) |
+|---|---|---|---|---|
+| Opt-in | 23,900 | 0 | 1,047; 1,257; 1,154 | 24, p90 |
+| No opt-in | 17,000 | 4.8 million | 8,329; 19,479; 5,793 | 23, p90 |
+| `flood.toml --rate-scale 0.75`, 32 vCPUs | | 0 | 1,196; 679 after the flood | 6.4, p99 |
+| `rush.toml --rate-scale 0.75`, 32 vCPUs | | 0 | 3,625; the sale 3,678 | |
+
+Releasing the permits did not end the timeouts without the opt-in, so the socket was not their only cause. Admission within a chain's share outranks the I/O threads, and that share is sized for 32 cores, which is the next suspect.
+`rush.toml` had 4,107 refusals, and certificates took 37 ms against 7 in the run after it. There was no control run, so this design, the state on disk and the host are all possible causes.
+
+A rate can exceed C because C is bound by latency, and larger blocks cost less for each transaction. The gains of the takeover rule, the lanes and the waste limit were not measured separately.
 
 ### Where the time goes
 
-The first row, sampled for 4 s just after the peak. Ten cores at C's 350 µs a transaction would finalize 28,600 a second, so the run took 1.07 times that limit.
+The first run with the opt-in, sampled for 4 s just after the peak. Ten cores at C's 350 µs a transaction would finalize 28,600 a second, so the run took 1.07 times that limit.
 
 | Threads | Share | Work |
 |---|---|---|
