@@ -1,5 +1,7 @@
 //! Replaces every validator, with its place in the storage group, during the random faults and reorgs.
 
+use std::time::Duration;
+
 use anyhow::{Context, ensure};
 use interlane_primitives::{
     ConsensusParameters, Fault as BaseFault, FaultRequest, Hashable, NodeGroup, RegistryOperation, RulesActivation,
@@ -132,7 +134,13 @@ impl Driver<'_> {
         };
         for _ in 0..STEP_TIMEOUT_MS / REPOST_INTERVAL_MS {
             self.cluster.post_request(PostChange(approved.clone()));
-            if self.wait_at_most(REPOST_INTERVAL_MS, has_handed_over).await.is_ok() {
+            let repost_at = self.cluster.simulation.runtime().now() + Duration::from_millis(REPOST_INTERVAL_MS);
+            self.wait_until(|driver| match driver.cluster.simulation.runtime().now() < repost_at {
+                true => has_handed_over(driver),
+                false => Ok(()),
+            })
+            .await?;
+            if has_handed_over(self).is_ok() {
                 break;
             }
             if rng.random_ratio(1, 8) {
