@@ -67,3 +67,44 @@ In the test of 300 calls with two dependent reads each, it leaves at most 10 of 
 | A catch-up finalizes faster than checkpoints came | A checkpoint starts early, and execution waits at a million unstored keys |
 
 Pausing execution during a stall would bound it against any sender. It was not built: verifiers that pause at different blocks attest to different ones, and then never commit.
+
+## Measurements
+
+All are single runs on 32 cores and one virtual disk that other work kept saturated, with 13 to 20 cores in other processes. None is from an idle machine.
+
+| Measure | Result |
+|---|---|
+| Migration of a verifier of `639ee01` with 3 million keys of genesis, after 580,000 transactions | 0.8 s. Its `store/` fell from 168 to 38 MiB, beside 138 in `state/` |
+| From the start of that process to its opened states, afterwards | 0.5 s |
+| `growing-state.toml` at 9,000 tx/s for 90 s, 1.5 million wallets, 32 MiB for states, with the page cache ([the review's run](review-of-state.md)) | All served, audit clean. A verifier caught up 2.1 and 3.5 s after a restart |
+| `lanvale.toml` before and after, with equal CPU in the unchanged roles | 16.02 and 16.32 cores, and a p99 of 1,198 and 1,251 ms |
+| An earlier pair, with a build running beside the second run only | 10.02 and 12.14 cores, and 639 and 735 ms. The unchanged sequencers took 15% more too |
+
+### Where the time goes without the page cache
+
+`growing-state.toml --rate-scale 0.5 --time-scale 0.25`, with 256 MiB for states and no page cache, **failed** beside a full test run. It kept up for 28 s, through the start of
+a verifier's restart, then fell behind and finalized 8,638 of 15,000 tx/s. Its audit was clean.
+
+| Stage | Mean, ms | p99 at most | Mean in `lanvale.toml`, in memory |
+|---|---|---|---|
+| Admission | 13 | 150 | 5 |
+| Batch, certificate and slot | 205 | 10,000 | 64 |
+| Execution, with its queue | 2,455 | 60,000 | 7 |
+| Hashing and attestation | 146 | 1,000 | 3 |
+| Inclusion, which waits for the second verifier | 1,485 | 60,000 | 40 |
+| Finality | 204 | 300 | 200 |
+
+The limit is two finality waits, 500 ms. The first seconds had a median of 630 ms. The nodes computed on 11.8 cores, and otherwise waited in execution.
+They read 29 GiB in 210 s, which is about 18,000 reads a second, so the disk's throughput was not the limit. Its latency under the other work, or reads that are still serial, remain as causes. We did not separate them.
+
+A harsher run with 3 million wallets finalized 7,000 tx/s. There the disk made 57,000 reads a second at a queue of 150, and a verifier needed two reads for each transaction.
+Four nodes execute each transaction and share this one disk, so 15,000 tx/s on cold keys would need all of its 119,000 reads.
+
+What to try next:
+
+- Count serial reads apart from prefetched ones. A trace of a starved node had as many of each, but it counted the first read of every prefetch as serial.
+- Prefetch when a batch is announced. A chain now waits for the disk up to four times in each block, and reads nothing while it executes.
+- A lagging node hashes a block long after executing it, when its buckets have left the cache, so it reads them twice just when it is behind.
+- Give buckets more of a small budget. They hold a key in 42 bytes, and trie nodes in 110.
+
+In that run the states of one node reached 767 MiB against the limit of 256, and a verifier was behind for minutes.
