@@ -74,7 +74,7 @@ All are single runs on 32 cores and one virtual disk that other work kept satura
 
 | Measure | Result |
 |---|---|
-| Migration of a verifier of `639ee01` with 3 million keys of genesis, after 580,000 transactions | 0.8 s. Its `store/` fell from 168 to 38 MiB, beside 138 in `state/` |
+| Migration of a verifier of `639ee01` with 3 million keys of genesis, after 550,000 transactions | 0.8 s. Its `store/` fell from 168 to 38 MiB, beside 138 in `state/` |
 | From the start of that process to its opened states, afterwards | 0.5 s |
 | `growing-state.toml` at 9,000 tx/s for 90 s, 1.5 million wallets, 32 MiB for states, with the page cache ([the review's run](review-of-state.md)) | All served, audit clean. A verifier caught up 2.1 and 3.5 s after a restart |
 | `lanvale.toml` before and after, with equal CPU in the unchanged roles | 16.02 and 16.32 cores, and a p99 of 1,198 and 1,251 ms |
