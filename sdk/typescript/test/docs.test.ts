@@ -127,9 +127,7 @@ test("the programs know every option in every page", async (context) => {
     .flatMap((name) => listCommands(readPage(name)))
     .map((line) => line.replace("target/release/", ""));
   for (const command of commands.filter((line) => line.startsWith("interlane"))) {
-    assert.match(
-      await runCommand(`exec ${command.split(" > ")[0].replace("ADDRESS", "22".repeat(20))} --help`),
-      /Usage:/,
-    );
+    const filled = command.replace("ADDRESS", "22".repeat(20)).replaceAll(/ KEY\b/g, ` ${"22".repeat(32)}`);
+    assert.match(await runCommand(`exec ${filled.split(" > ")[0]} --help`), /Usage:/);
   }
 });

@@ -121,7 +121,23 @@ fn apply_api_changes(mut result: Value) -> Value {
     for delivery in transactions.filter(|transaction| transaction["from"] == json!(GATEWAY_ADDRESS)) {
         delivery["v"] = json!("0x0");
     }
+    convert_revert_reasons(&mut result);
     result
+}
+
+/// Rewrites each `Name { fields }` in a `revertReason` as `Name(fields)`, with the advice that it has gained.
+fn convert_revert_reasons(value: &mut Value) {
+    if let Some(Value::String(reason)) = value.get_mut("revertReason") {
+        *reason = reason.replacen(" { ", "(", 1).replacen(" }", ")", 1);
+        if reason.starts_with("RecipientHasNoCode(") {
+            reason.push_str("; only a contract takes a call, so pay a wallet without one");
+        }
+    }
+    match value {
+        Value::Array(elements) => elements.iter_mut().for_each(convert_revert_reasons),
+        Value::Object(fields) => fields.values_mut().for_each(convert_revert_reasons),
+        _ => {}
+    }
 }
 
 /// Each recording ends before its idle ledger has issued the added asset. This build issues it at once, in a block
