@@ -129,6 +129,24 @@ async fn wallets_read_every_outcome_through_faults() {
 }
 
 #[tokio::test]
+async fn wallets_abandon_payments_whose_deadline_passes_before_they_sign() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let mut workload: toml::Table = std::fs::read_to_string(WORKLOAD).unwrap().parse().unwrap();
+    let stream = workload["streams"][1].as_table_mut().unwrap();
+    stream.extend(toml::toml! { duplicate_ratio = 1.0
+    deadline_ms = { dist = "constant", value = 1 } });
+    files::write_toml(&directory.path().join("workload.toml"), &workload).unwrap();
+    let arguments =
+        ["run", "workload.toml", "--report=report.json", "--node-program", PROGRAM, "--set=client.protocol=wallet"];
+    assert_exit_code(&run_program(directory.path(), &arguments).await, 0);
+
+    let report: Value = files::read_json(&directory.path().join("report.json")).unwrap();
+    for name in ["nonce_repairs", "duplicates_skipped", "duplicates_sent"] {
+        assert!(report["client_counters"][name].as_u64() > Some(0), "{}", report["client_counters"]);
+    }
+}
+
+#[tokio::test]
 async fn two_clients_drive_a_prepared_network_once() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let (directory, ports) = (directory.path(), PortReservation::new().unwrap());

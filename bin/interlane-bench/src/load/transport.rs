@@ -49,7 +49,9 @@ impl Transport {
             (Self::Wallets(senders), Request::Operation { operation_index, transaction }) => {
                 let destinations = operation.iter_hops().map(|(_, destination)| destination).collect();
                 let has_gas_limit = operation.kind.is_local() && operation.should_revert();
-                let payment = Payment { operation_index, transaction, destinations, has_gas_limit };
+                let deadline_us =
+                    (!operation.kind.is_local()).then(|| operation.time_us + i64::from(operation.deadline_ms) * 1000);
+                let payment = Payment { operation_index, transaction, destinations, has_gas_limit, deadline_us };
                 senders.push_command(wallet, Command::Pay(origin, payment));
             }
             (Self::Wallets(senders), request) => senders.push_command(wallet, Command::Send(origin, request)),

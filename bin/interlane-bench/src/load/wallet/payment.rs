@@ -66,9 +66,19 @@ impl Receipt {
 
 impl Session<'_> {
     /// Makes the calls that precede the signature of `payment`, and returns whether they have succeeded.
+    /// A revert after the deadline is permanent, so it is reported as a refusal, which frees the payment's nonce.
     pub async fn prepare_payment(self, payment: &Payment) -> bool {
-        let result = self.prepare_transaction(payment).await;
-        result.inspect_err(|_| self.environment.count_event("wallet_preparations_failed")).is_ok()
+        let Err(error) = self.prepare_transaction(payment).await else { return true };
+        self.environment.count_event("wallet_preparations_failed");
+        if let CallError::Refused(Refusal { code, message }) = error
+            && code == ErrorCode::ExecutionReverted as i32
+            && payment.deadline_us.is_some_and(|deadline_us| deadline_us <= self.environment.clock.read_time_us())
+        {
+            let Payment { operation_index, ref transaction, .. } = *payment;
+            let request = Request::Operation { operation_index, transaction: transaction.clone() };
+            self.environment.report.borrow_mut().refusals.push((request, code, message));
+        }
+        false
     }
 
     /// Submits the prepared `payment`, and returns whether a node may have it.

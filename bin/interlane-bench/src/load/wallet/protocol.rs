@@ -55,6 +55,8 @@ pub struct Payment {
     pub destinations: Vec<ChainIndex>,
     /// The wallet gives a gas limit of its own, because a node refuses to estimate a call that reverts.
     pub has_gas_limit: bool,
+    /// The first message's deadline on the run's clock. `None` for a local operation.
+    pub deadline_us: Option<i64>,
 }
 
 /// What a wallet process has seen since its previous report.

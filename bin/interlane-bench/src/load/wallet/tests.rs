@@ -104,6 +104,7 @@ async fn a_wallet_makes_the_requests_of_viem() {
             transaction: serde_json::from_value(submission["params"][0].clone()).unwrap(),
             destinations: Vec::from_iter((name == "crossRollup").then_some(ChainIndex(1))),
             has_gas_limit: name == "intendedRevert",
+            deadline_us: None,
         };
         let pay = async |environment: &Environment| {
             assert!(open_session(environment, wallet).prepare_payment(&payment).await);
