@@ -133,8 +133,15 @@ async fn wallets_abandon_payments_whose_deadline_passes_before_they_sign() {
     let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
     let mut workload: toml::Table = std::fs::read_to_string(WORKLOAD).unwrap().parse().unwrap();
     let stream = workload["streams"][1].as_table_mut().unwrap();
-    stream.extend(toml::toml! { duplicate_ratio = 1.0
-    deadline_ms = { dist = "constant", value = 1 } });
+    stream.extend(
+        "duplicate_ratio = 1.0\ndeadline_ms = { dist = 'constant', value = 1 }".parse::<toml::Table>().unwrap(),
+    );
+    // Nodes simulate at their finalized time, so only a payment that waits for an endpoint reverts before it is signed.
+    let faults = "faults = [
+        { name = 'operators', at_s = 1, duration_s = 2, role = 'operator', target = 'all', action = 'kill' },
+        { name = 'verifiers', at_s = 1, duration_s = 2, role = 'verifier', target = 'all', action = 'kill' },
+    ]";
+    workload.extend(faults.parse::<toml::Table>().unwrap());
     files::write_toml(&directory.path().join("workload.toml"), &workload).unwrap();
     let arguments =
         ["run", "workload.toml", "--report=report.json", "--node-program", PROGRAM, "--set=client.protocol=wallet"];

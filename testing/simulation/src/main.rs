@@ -108,10 +108,16 @@ fn main() -> anyhow::Result<()> {
 mod tests {
     use super::*;
 
+    /// Runs each seed on its own thread, and panics if one fails.
+    fn run_seeds_concurrently(seeds: impl Iterator<Item = u64>) -> Vec<RunSummary> {
+        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
+        let threads: Vec<_> = seeds.map(|seed| std::thread::spawn(move || run(seed))).collect();
+        threads.into_iter().map(|thread| thread.join().unwrap()).collect()
+    }
+
     #[test]
     fn first_seeds_pass_and_their_faults_take_effect() {
-        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
-        let summaries: Vec<_> = (0..12).map(run).collect();
+        let summaries = run_seeds_concurrently(0..12);
         let coverage = sum_coverage(summaries.iter());
         for name in [
             "base_blocks_dropped",
@@ -127,18 +133,12 @@ mod tests {
     /// A run fails unless its scenario has taken effect.
     #[test]
     fn first_seed_of_each_scenario_passes() {
-        std::thread::scope(|scope| {
-            for seed in (scenario::FIRST_SCENARIO_SEED..).take(scenario::SCENARIOS.len()) {
-                scope
-                    .spawn(move || run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}")));
-            }
-        });
+        run_seeds_concurrently((scenario::FIRST_SCENARIO_SEED..).take(scenario::SCENARIOS.len()));
     }
 
     #[test]
     fn corrupt_committee_is_contained_and_its_lies_take_effect() {
-        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
-        let summaries: Vec<_> = (scenario::FIRST_COMMITTEE_SEED..).take(6).map(run).collect();
+        let summaries = run_seeds_concurrently((scenario::FIRST_COMMITTEE_SEED..).take(6));
         let coverage = sum_coverage(summaries.iter());
         for name in ["forged_messages_consumed", "callbacks_run", "messages_resent", "old_escrows_closed"] {
             assert!(coverage.contains_key(name), "{name} is absent from {coverage:?}");
@@ -147,13 +147,14 @@ mod tests {
 
     #[test]
     fn validators_are_replaced_during_faults_and_reorgs() {
-        let run = |seed| run_seed(seed, &[]).unwrap_or_else(|error| panic!("seed {seed} failed: {error:#}"));
-        let summaries: Vec<_> = (scenario::FIRST_MEMBERSHIP_SEED..).take(6).map(run).collect();
+        let first_seed = scenario::FIRST_MEMBERSHIP_SEED;
+        let mut summaries = run_seeds_concurrently((first_seed..).take(6).chain([first_seed]));
+        let replay = summaries.pop().unwrap();
         let coverage = sum_coverage(summaries.iter());
         for name in ["handovers_dropped_by_a_reorg", "crashes_at_a_handover", "validators_added"] {
             assert!(coverage.get(name).is_some_and(|count| *count > 0), "{name} is 0 in {coverage:?}");
         }
-        assert_eq!(run(scenario::FIRST_MEMBERSHIP_SEED), summaries[0]);
+        assert_eq!(replay, summaries[0]);
     }
 
     #[test]
