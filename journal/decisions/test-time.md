@@ -1,0 +1,44 @@
+# The duration of CI
+
+`.ci/run` ran its stages in sequence, and `cargo test` ran one test program at a time. Most tests on real processes
+wait for blocks and timeouts, so most of 32 cores were idle. The aim was at most 60% of the duration at commit 639ee01,
+and 10 minutes if possible, without removing or retrying a test.
+
+## Where the time went
+
+At 639ee01, from an empty `target/`, with other work on the machine for part of the run:
+
+| Stage | Seconds |
+|---|---|
+| Tools and build | 235 |
+| Rust tests, one program at a time | 679 |
+| TypeScript tests and promise check | 469 |
+| Linters | 142 |
+| Total | 1,525; an earlier run took 1,445 |
+
+## Decision
+
+- The build runs once. The Rust tests, the TypeScript tests, the promise check and the doctests then run concurrently,
+  and the linters run beside all of them, with their own target directory and the lowest priority.
+- cargo-nextest schedules single tests across all programs, the longest first, and names a test that hangs.
+- Tests on real processes have one slot for every four cores. Tests in virtual time have a lower priority, because a
+  delay cannot change their result.
+- Each released archive has its ports in its genesis, which serialized the upgrade tests. Each now gets a network namespace.
+
+## Runs
+
+| Run | Seconds | Longest stage |
+|---|---|---|
+| Concurrent stages, at a load average of 100 to 250 from other work | 1,005 | Tests in virtual time, 749 s. One test took 709 s, because it ran seven simulation seeds in sequence |
+
+The simulation's tests now run each seed on its own thread.
+
+## What the loaded run found
+
+The load exposed two defects of the benchmark's wallet mode, which
+`wallets_abandon_payments_whose_deadline_passes_before_they_sign` now reproduces on an idle machine. Both need a
+deadline that passes before `eth_fillTransaction` is answered, so that the wallet never signs.
+
+- The runner still sent that payment's duplicate, whose bytes were signed before the run. It executed, no wallet read
+  its receipt, and `runner:unreported-results` failed. Only an admitted transaction is now duplicated.
+- The wallet repeated the reverting call for a minute, and its later nonces waited. It now abandons the payment at once.
