@@ -85,6 +85,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Snapshots whose cost follows the changes](decisions/incremental-snapshots.md)
 - [An independent check of the promises](decisions/independent-check.md)
 - [Issuing an added asset on an idle ledger](decisions/issuing-added-assets.md)
+- [Leader terms for validators in several regions](decisions/leader-terms.md)
 - [Distance on one machine](decisions/link-delays.md)
 - [Locked funds, the tokens' zero address and the ledger's precompiles](decisions/locked-funds.md)
 - [Log leaders rotate, and propose before their parent is certified](decisions/log-leader-schedule.md)
@@ -98,6 +99,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Timeouts that do not depend on a message's size](decisions/narrow-links.md)
 - [Outbox proofs and the consumed set](decisions/outbox-proofs.md)
 - [Outbox storage: keep the entries, recompute the low nodes](decisions/outbox-storage.md)
+- [Overload by client](decisions/overload-by-client.md)
 - [State at any block of the last hour](decisions/past-state.md)
 - [One identity for a payment](decisions/payment-identity.md)
 - [A restart costs no timeout](decisions/planned-restarts.md)
@@ -126,6 +128,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Sender recovery](decisions/sender-recovery.md)
 - [One model of the slot chain, and timeouts in base blocks](decisions/sequencer-failover.md)
 - [One peer's share of sequencing and storage](decisions/sequencer-fair-shares.md)
+- [Holding wallets before they sign](decisions/signing-window.md)
 - [Simulation of the whole network](decisions/simulation.md)
 - [A slow node is left as a dead one is](decisions/slow-nodes.md)
 - [Speculation and rollback on a rollup node](decisions/speculation-and-rollback.md)
@@ -135,6 +138,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [The state on disk: sorted shards under the trie](decisions/state-shards.md)
 - [The state trie](decisions/state-trie.md)
 - [Answering status queries from memory](decisions/status-queries.md)
+- [The duration of CI](decisions/test-time.md)
 - [Throughput of one machine](decisions/throughput.md)
 - [Where the main job's time goes](decisions/time-budget.md)
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
@@ -143,6 +147,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Transport between nodes](decisions/transport.md)
 - [Payments and endpoint selection in the TypeScript package](decisions/typescript-payments.md)
 - [What a validator's CPU and traffic follow](decisions/validator-cost.md)
+- [One consensus engine for each validator epoch](decisions/validator-epochs.md)
 - [Validators keep every operation until it is finalized](decisions/validator-pools.md)
 - [Quotas in a validator](decisions/validator-quotas.md)
 - [A rebuilt validator holds every block that is still needed](decisions/validator-rebuilds.md)
@@ -208,6 +213,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [KNOWN-18: a faulty validator's forced items, and their cost to a rollup](bugs/KNOWN-18-forced-items.md)
 - [KNOWN-18: anyone can claim a relayer's index](bugs/KNOWN-18-relayer-index.md)
 - [KNOWN-18: a faulty validator gets its successor skipped](bugs/KNOWN-18-skipped-successor.md)
+- [KNOWN-19: a state outside the page cache falls behind](bugs/KNOWN-19-cold-state.md)
 - [LOSS-1: rebuilt storage nodes lost a certified batch that was not ordered yet](bugs/LOSS-1-unordered-batches.md)
 - [LOSS-2: validators pruned the inputs of an added rollup](bugs/LOSS-2-added-rollup-blocks.md)
 - [LOSS-3: rebuilds lost the log's certificates](bugs/LOSS-3-missing-certificates.md)
@@ -302,6 +308,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [PAY-48: after `relay --message`, an equal new payment paid nothing](bugs/PAY-48-relay-keeps-record.md)
 - [PAY-49: equal payments of cast vanished when finality took over a second](bugs/PAY-49-latest-nonce.md)
 - [PAY-50: a payment that was replaced at a higher fee looked unpaid](bugs/PAY-50-repriced-payment.md)
+- [PAY-51: a call with several transactions can be refused for bytes that executed long ago (open)](bugs/PAY-51-old-bytes-in-a-backlog.md)
 - [SEC-1: anyone stalls the log with compressed attestations](bugs/SEC-1-compressed-attestations.md)
 - [SEC-2: a subscription kept its parsed argument](bugs/SEC-2-retained-parameters.md)
 - [SEC-3: an idle connection kept its largest answer](bugs/SEC-3-retained-answers.md)
@@ -526,6 +533,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Leads and missing tests of the RPC server](bugs/leads-rpc.md)
 - [Leads on storage and rollup nodes](bugs/leads-storage.md)
 - [Leads on validators and hosts](bugs/leads-validators.md)
+- [A node died while it restarted itself](bugs/restart-sigpipe.md)
 - [What each client answers when history or a chain is missing](bugs/search-client-answers.md)
 - [Search: the warnings, exceptions and safety options in the docs](bugs/search-documented-exceptions.md)
 - [Search: what a node answers when it does not know](bugs/search-node-answers.md)
