@@ -77,6 +77,10 @@ loaded machine. Each new validator started with only its key, and each old one w
 
 - The log's tests compare every vote with the key's earlier ones. They cut the power of all eight replicas at 95 points, 200 µs apart, around handovers to wholly new sets. 150 seeds of six
   handovers with a random kill, power loss, wipe or restored disk gave no conflict and no halt.
+- 48 seeds of the whole network replaced every validator: 239 handovers, of which a reorg dropped the header of 107, and 107 had a crash within two blocks. All passed.
+  A planted bug, in which a reorg undoes the handover, failed all of six seeds.
+- That bug also exposed one in the scenario. It was not reported by the check that I had written for it, and I then saw that the loop that waits for a handover took every failed check
+  for a timeout. The 151 seeds that had passed before the fix are therefore weak evidence, and are not counted above. The planted bug has not been run since the fix.
 - [A model's review](review-of-validator-epochs.md) found a halt that none of these had: a handover with the signals of nodes that had since died.
 
 ## What remains
