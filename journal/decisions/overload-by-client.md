@@ -70,6 +70,9 @@ Releasing the permits did not end the timeouts without the opt-in, so the socket
 
 A rate can exceed C because C is bound by latency, and larger blocks cost less for each transaction. The gains of the takeover rule, the lanes and the waste limit were not measured separately.
 
+One audited run had the eight faults of `failover.toml` on top, at half the rates and times, on a loaded machine and before the state moved to the disk. It had no violation, and every operation was served.
+It finalized only 7,000 tx/s during the load, and 2.3 million requests went unanswered. With faults that close together, the throttled rate may never recover between them.
+
 ### Where the time goes
 
 The first run with the opt-in, sampled for 4 s just after the peak. Ten cores at C's 350 µs a transaction would finalize 28,600 a second, so the run took 1.07 times that limit.
