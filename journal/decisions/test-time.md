@@ -42,3 +42,6 @@ deadline that passes before `eth_fillTransaction` is answered, so that the walle
 - The runner still sent that payment's duplicate, whose bytes were signed before the run. It executed, no wallet read
   its receipt, and `runner:unreported-results` failed. Only an admitted transaction is now duplicated.
 - The wallet repeated the reverting call for a minute, and its later nonces waited. It now abandons the payment at once.
+
+The four wallet tests then passed 23 of 24 runs at a load average of 200 to 280. In the other, higher-priority work left the nodes
+0.5 of the 3 cores that they need, and a request timed out.
