@@ -80,6 +80,27 @@ All are single runs on 32 cores and one virtual disk that other work kept satura
 | `lanvale.toml` before and after, with equal CPU in the unchanged roles | 16.02 and 16.32 cores, and a p99 of 1,198 and 1,251 ms |
 | An earlier pair, with a build running beside the second run only | 10.02 and 12.14 cores, and 639 and 735 ms. The unchanged sequencers took 15% more too |
 
+### Where the time goes with the default memory
+
+`growing-state.toml --time-scale 0.18 --skip-audit` ran 3.3 million transactions at 30,000 tx/s, beside 9 cores of other work. Every check but the skipped audit passed.
+A cross-rollup payment took 589 ms at the median and 764 at the p99, against a limit of 500 for its two finality waits. The nodes computed on 11.7 cores.
+
+| Stage, for each of the two chains | Mean, ms | p99 at most | Spent on |
+|---|---|---|---|
+| Admission | 4.6 | 20 | Signatures |
+| Batch | 46.6 | 75 | Waiting for the next base block |
+| Certificate and slot | 18.3 | 45 | Disk syncs and messages |
+| Execution, with its queue | 10.1 | 50 | Computing |
+| Hashing and attestation | 4.8 | 50 | Computing |
+| Inclusion | 43.0 | 150 | Waiting for a base block |
+| Finality | 200.2 | 300 | Waiting for four base blocks |
+
+| Fault | Caught up after, s |
+|---|---|
+| A verifier's restart, after 0.4 and 2.3 million transactions | 4.5 and 1.3. The other work was heavier during the first |
+| A validator's restart | 0.6 |
+| An empty verifier | 4.2 |
+
 ### Where the time goes without the page cache
 
 `growing-state.toml --rate-scale 0.5 --time-scale 0.25`, with 256 MiB for states and no page cache, **failed** beside a full test run. It kept up for 28 s, through the start of
