@@ -88,6 +88,28 @@ export async function upgradeNodes(cluster: Cluster) {
   }
 }
 
+/**
+ * Starts one node at a time with `interlaneBinary`. It runs `injectFault` while the validators, and then the verifiers,
+ * have both programs. Returns whether every node became ready after each step.
+ */
+export async function upgradeNodesInTurn(
+  cluster: Cluster,
+  areValidatorsLast: boolean,
+  injectFault: () => Promise<unknown>,
+): Promise<boolean> {
+  const nodes = cluster.getNodes("base", "sequencer", "operator", "verifier", "relayer");
+  for (const node of areValidatorsLast ? nodes.reverse() : nodes) {
+    console.log(`${new Date().toISOString()} upgrade ${node.name}`);
+    await cluster.killNode(node, "SIGTERM");
+    node.command[0] = interlaneBinary;
+    await cluster.startNode(node, "current");
+    if (!(await cluster.waitUntilReady())) return false;
+    await (["base-1", "verifier-1"].includes(node.name) ? injectFault() : sleep(1_000));
+    if (!(await cluster.waitUntilReady())) return false;
+  }
+  return true;
+}
+
 /** Moves a rollup to another operator, and then assigns it to its former operators too. */
 export async function moveRollup(cluster: Cluster, chainId: number, random: Random) {
   const operators = cluster.getNodes("operator");

@@ -9,6 +9,7 @@ import {
   raiseGasTarget,
   replaceNode,
   upgradeNodes,
+  upgradeNodesInTurn,
 } from "./changes.js";
 import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
@@ -344,11 +345,12 @@ export type Schedule = {
   /** Selects the scenarios whose index modulo `count` is `index`, and runs each once, whatever `durationMs` is. */
   shard?: { index: number; count: number };
   isUpgrade: boolean;
+  rollingUpgrade?: { areValidatorsLast: boolean };
 };
 
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
 export async function injectFaults(cluster: Cluster, load: Load, random: Random, schedule: Schedule) {
-  const { durationMs, shard, isUpgrade } = schedule;
+  const { durationMs, shard, isUpgrade, rollingUpgrade } = schedule;
   const deadlineMs = shard ? Infinity : getTimeMs() + durationMs;
   const scenarios = createScenarios(cluster, load, random);
   const unknownName = schedule.names?.find((name) => !(name in scenarios));
@@ -363,6 +365,11 @@ export async function injectFaults(cluster: Cluster, load: Load, random: Random,
     await sleep(15_000);
     await upgradeNodes(cluster);
     if (!(await cluster.waitUntilReady())) return;
+    await scenarios["activate-rules"]();
+  }
+  if (rollingUpgrade) {
+    await sleep(10_000);
+    if (!(await upgradeNodesInTurn(cluster, rollingUpgrade.areValidatorsLast, scenarios["wipe-one-per-role"]))) return;
     await scenarios["activate-rules"]();
   }
   do {

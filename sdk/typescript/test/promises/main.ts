@@ -31,6 +31,8 @@ const { values: options } = parseArgs({
     shard: { type: "string" },
     settings: { type: "string" },
     "upgrade-from": { type: "string" },
+    "rolling-upgrade-from": { type: "string" },
+    "validators-last": { type: "boolean" },
     record: { type: "string" },
     mutate: { type: "boolean" },
     keep: { type: "boolean" },
@@ -78,8 +80,9 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   const settingsPath = join(outputDirectory, "settings.toml");
   writeFileSync(settingsPath, hasPayee ? `${settings}\n[relayer]\npayee = "${PAYEE}"\n` : settings);
   if (options.scenario?.some((name) => name.startsWith("step-clocks")) ?? true) enableClockSteps(outputDirectory);
+  const firstBinary = oldBinary ?? resolve(options["rolling-upgrade-from"] ?? interlaneBinary);
   const cluster = await Cluster.startDevnet(
-    [oldBinary ?? interlaneBinary, "devnet", "--base-port", basePort, "--settings", settingsPath, ...feeOptions],
+    [firstBinary, "devnet", "--base-port", basePort, "--settings", settingsPath, ...feeOptions],
     outputDirectory,
     recorder,
   );
@@ -154,6 +157,7 @@ const schedule: Schedule = {
   names: options.scenario,
   shard: options.shard === undefined ? undefined : parseShard(options.shard),
   isUpgrade: options["upgrade-from"] !== undefined,
+  rollingUpgrade: options["rolling-upgrade-from"] ? { areValidatorsLast: !!options["validators-last"] } : undefined,
 };
 const outputDirectory = options.record ? undefined : mkdtempSync(join(tmpdir(), "interlane-promises-"));
 const entries = await readRecord(options.record ?? (await recordRun(seed, schedule, outputDirectory!)));
