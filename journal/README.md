@@ -112,6 +112,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Commitments bind a log of releases, and the base layer keeps a balance for each chain](decisions/release-log.md)
 - [Response times of commands, RPC methods and explorer pages](decisions/response-times.md)
 - [Thirty minutes under retention](decisions/retention.md)
+- [A model's review of the changes after 639ee01](decisions/review-after-639ee01.md)
 - [Independent checks of the tests that the fixes changed](decisions/review-of-changed-tests.md)
 - [Review of the overload design](decisions/review-of-overload.md)
 - [A model's review of the state on disk](decisions/review-of-state.md)
@@ -142,6 +143,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Throughput of one machine](decisions/throughput.md)
 - [Where the main job's time goes](decisions/time-budget.md)
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
+- [The time budget with the state on disk](decisions/time-budget-state-on-disk.md)
 - [What a sender is told: no refusal after admission, and `dropped`](decisions/transaction-outcomes.md)
 - [The transaction pool and resubmission](decisions/transaction-pool.md)
 - [Transport between nodes](decisions/transport.md)

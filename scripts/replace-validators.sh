@@ -42,7 +42,8 @@ start_host() {
   interlane host --topology run/topology.toml --network run/network.json --data-dir run --host "$1" 2>"$1.log" &
   host_pids[$1]=$!
 }
-for host in $(sed -n 's/^name = "\(.*\)"/\1/p' hosts.toml); do start_host "$host"; done
+mapfile -t host_names < <(sed -n 's/^name = "\(.*\)"/\1/p' hosts.toml)
+for host in "${host_names[@]}"; do start_host "$host"; done
 cp run/network.json current.json
 export INTERLANE_NETWORK=current.json
 interlane-bench load workload.toml --network run/network.json --report report.json "${@:2}" >load.log 2>&1 &

@@ -67,6 +67,7 @@ The design as it is, with released permits, a later start of throttling, a steep
 
 Releasing the permits did not end the timeouts without the opt-in, so the socket was not their only cause. Admission within a chain's share outranks the I/O threads, and that share is sized for 32 cores, which is the next suspect.
 `rush.toml` had 4,107 refusals, and certificates took 37 ms against 7 in the run after it. There was no control run, so this design, the state on disk and the host are all possible causes.
+On an idle machine with IFMA, the same command gave 744 ms for other rollups and 802 for the sale, on 14.3 cores. The comparison without IFMA is still missing.
 
 A rate can exceed C because C is bound by latency, and larger blocks cost less for each transaction. The gains of the takeover rule, the lanes and the waste limit were not measured separately.
 

@@ -87,7 +87,7 @@ async function submitTransaction(raw: Hex) {
 
 /** Signs the call of `raw` again with twice its fees, as a wallet that speeds it up. */
 function repriceTransaction(raw: Hex, privateKey: Hex) {
-  const { r, s, v, yParity, ...fields } = parseTransaction(raw) as any;
+  const { r: _r, s: _s, v: _v, yParity: _yParity, ...fields } = parseTransaction(raw) as any;
   const fees = { maxFeePerGas: fields.maxFeePerGas * 2n, maxPriorityFeePerGas: 1n };
   return privateKeyToAccount(privateKey).signTransaction({ ...fields, ...fees });
 }
