@@ -30,8 +30,11 @@ At 639ee01, from an empty `target/`, with other work on the machine for part of 
 | Run | Seconds | Longest stage |
 |---|---|---|
 | Concurrent stages, at a load average of 100 to 250 from other work | 1,005 | Tests in virtual time, 749 s. One test took 709 s, because it ran seven simulation seeds in sequence |
+| Each seed on its own thread, in a fresh clone on an idle machine | 768, or 50% of 1,525 and 53% of 1,445 | Tools 34 s and the build 276 s, then tests in virtual time 458 s, on real processes 365 s, and TypeScript 315 s |
 
-The simulation's tests now run each seed on its own thread.
+Ten minutes would need 170 s less. No test starts during the first 310 s, and the cores are saturated for most of the rest. Three tests in virtual
+time take 240 to 275 s each at their low priority: the membership simulation, and two cases of `rebuilds::` with a silent peer, which loop
+over their variants. Splitting those two, and a build with less optimization for test programs, were not tried.
 
 ## What the loaded run found
 
