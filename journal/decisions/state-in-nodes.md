@@ -129,3 +129,6 @@ What to try next:
 - Give buckets more of a small budget. They hold a key in 42 bytes, and trie nodes in 110.
 
 In that run the states of one node reached 767 MiB against the limit of 256, and a verifier was behind for minutes.
+
+`f26_slow_commitments_cause_no_repeated_submission` failed once on an intermediate version of this work, and its output was not kept. It runs in virtual
+time with a fixed seed. On the final code, 12 runs pass with debug logs of equal length, so we attribute the failure to that version's code, without knowing the line.
