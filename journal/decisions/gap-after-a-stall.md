@@ -38,3 +38,4 @@ The clock advances by at most one block for each base block. A range in flight i
 | Batches fetched again after 50 s | 16 | 0 |
 
 `workloads/stall-and-reorgs.toml` is the last shape above. Its p99 from 10 to 30 s after the stall was 19,780 ms before the fix.
+After it, three unaudited runs on an idle machine gave 16,890, 16,890 and 16,873 ms, or 1.005 times the floor. The nodes peaked at 38 GiB in all.

@@ -37,3 +37,19 @@ Its cross-rollup p50 was 562 ms and its p99 776, on 14.3 cores. The last column 
 
 With the state in the cache, the wait for a batch and for inclusion remain the only large terms above the floor.
 [Without the page cache](state-in-nodes.md#where-the-time-goes-without-the-page-cache), execution dominates.
+
+## Ten minutes of a growing state
+
+One run of `growing-state.toml --skip-audit` at commit `c9903af`, without LTO, finalized 29,998 tx/s on 12.1 cores and 12.1 GiB, and served everything.
+**It failed its p99: 1,378 ms against 1,000,** and its goal for the worst second, 2,215 against 1,500. The median was 558 ms.
+
+| Restart | Seconds until it has caught up | Limit |
+|---|---|---|
+| A verifier, early | 3.8 | 10 |
+| A verifier, after 13 million transactions | 4.8 | 10 |
+| A validator | 1.1 | 5 |
+| A verifier with an empty disk | 22.1 | 30 |
+
+Every two-second interval with a p99 above 1,000 ms lies between 124 and 174 s, when no fault was active. The last seven minutes had none, so the state's size alone
+is not the cause, which is unknown. The nodes also took 46 s to become ready. The run began just after a full test run and the deletion of
+about 12 GB, so a busy disk is one suspect, and a checkpoint or snapshot of the nodes is another. Repeat it with the disk's latency recorded.
