@@ -110,14 +110,14 @@ const certificateFields = struct({
 // The last byte of `view` flags a validator epoch other than 0.
 export const certificateCoder = defineExtended(certificateFields, 7, "epoch", u64);
 export const consensusParametersCoder = struct({ termLength: u32, roundTripMs: u32 });
-/** The `addedFields` of the last header of a validator epoch. */
-export const nextEpochCoder = struct({
+const validatorEpoch = struct({
   number: u64,
   firstLogIndex: u64,
   validators: defineList(hash),
   parameters: consensusParametersCoder,
-  laterFields: P.bytes(null),
 });
+/** A header's `addedFields`, unless they are empty. The last header of a validator epoch names the next one. */
+export const addedFieldsCoder = struct({ nextEpoch: P.optional(P.bool, validatorEpoch), laterFields: P.bytes(null) });
 export const handoverCoder = struct({ header: headerCoder, certificate: bytes });
 
 export const chainRecordCoder = struct({

@@ -54,6 +54,12 @@ const nodeGroup = P.apply(P.mappedTag(u8, { validators: [0, struct({})], storage
   decode: (group: "validators" | { storage: number }) =>
     group === "validators" ? { TAG: group, data: {} } : { TAG: "storage" as const, data: group.storage },
 });
+const historyPolicy = struct({
+  retentionMs: P.optional(P.bool, integer),
+  snapshotIntervalMs: integer,
+  archivers: nodeIds,
+  archiveThreshold: u16,
+});
 const operation = P.mappedTag(u8, {
   setAddress: [0, struct({ node: hash, address: text })],
   addChain: [1, chainSpec],
@@ -71,6 +77,7 @@ const operation = P.mappedTag(u8, {
   cancelMembers: [13, nodeGroup],
   setGovernors: [14, struct({ governors: nodeIds, threshold: u16 })],
   setKeyHolder: [15, struct({ node: hash, member: text })],
+  setHistoryPolicy: [16, historyPolicy],
 });
 
 const registryFields = struct({
@@ -107,8 +114,31 @@ const membership = struct({
   formerStorageGroups: defineList(struct({ index: u16, members: nodeIds, maxExpiryHeight: integer })),
   keyHolders: textByNode,
 });
-// The last byte of the number of activations flags the membership.
-const rulesSchedule = defineExtended(rulesFields, 3, "membership", membership);
+const addedRules = struct({ membership, history: historyPolicy });
+type AddedRules = P.UnwrapCoder<typeof addedRules>;
+/** What JSON omits. */
+const DEFAULT_ADDED_RULES: AddedRules = {
+  membership: {
+    epoch: 0,
+    firstLogIndex: 0,
+    parameters: { termLength: 1, roundTripMs: 0 },
+    pending: [],
+    formerStorageGroups: [],
+    keyHolders: {},
+  },
+  history: { retentionMs: undefined, snapshotIntervalMs: 600_000, archivers: [], archiveThreshold: 0 },
+};
+// The last byte of the number of activations flags the fields of rules version 4, which are encoded together.
+const rulesSchedule = P.apply(defineExtended(rulesFields, 3, "added", addedRules), {
+  encode: ({ added, ...fields }) => ({ ...fields, ...added }),
+  decode: ({ membership, history, ...fields }: P.UnwrapCoder<typeof rulesFields> & Partial<AddedRules>) => ({
+    ...fields,
+    added: (membership ?? history) && {
+      membership: membership ?? DEFAULT_ADDED_RULES.membership,
+      history: history ?? DEFAULT_ADDED_RULES.history,
+    },
+  }),
+});
 export const registryCoder = defineWithRules(registryFields, rulesSchedule);
 export const registryProofCoder = struct({ finality: finalityProofCoder, registry: registryCoder });
 

@@ -2,7 +2,14 @@
 
 import { hexToBytes, stringToBytes, type Hash, type Hex } from "viem";
 import { verifySignature } from "./ed25519.js";
-import { certificateCoder, decodeProof, handoverCoder, hashInDomain, headerCoder, nextEpochCoder } from "./encoding.js";
+import {
+  addedFieldsCoder,
+  certificateCoder,
+  decodeProof,
+  handoverCoder,
+  hashInDomain,
+  headerCoder,
+} from "./encoding.js";
 import type { Header } from "./encoding.js";
 import { checkCondition, checkEqual, UnknownEpochError } from "./errors.js";
 import { computeNetworkId } from "./genesis.js";
@@ -33,7 +40,7 @@ function computeHeaderHash(header: Header): Hash {
 /** Returns the epoch that starts after `header`, if that is the last of its own. */
 function decodeNextEpoch({ rules }: Header) {
   try {
-    return nextEpochCoder.decode(hexToBytes(rules?.addedFields ?? "0x"));
+    return addedFieldsCoder.decode(hexToBytes(rules?.addedFields ?? "0x")).nextEpoch;
   } catch {
     return undefined;
   }

@@ -217,7 +217,8 @@ impl BaseClient {
         }
     }
 
-    /// Returns the finalized block at `height`, with the records of only those `chains` that it changed.
+    /// Returns the finalized block at `height`, with the records of only those `chains` that it changed, or of all of
+    /// them if [`Header::has_committed_snapshot`].
     ///
     /// A feed that starts there cannot tell whether the first inputs of any other chain are complete: compare their
     /// block numbers with your own.

@@ -8,6 +8,7 @@ mod consumed_counts;
 mod discovery;
 mod error;
 mod feed;
+mod history;
 mod newest_finalization;
 mod update_queue;
 mod watch;
@@ -16,6 +17,7 @@ pub use client::BaseClient;
 pub use consumed_counts::{fetch_consumed_counts, refresh_stale_queues, verify_channel_proofs};
 pub use error::{FeedError, FetchError};
 pub use feed::BaseFeed;
+pub use history::InputReader;
 pub use interlane_light_client::{
     BaseBlock, BaseEvent, BaseView, FinalizedHeader, FinalizedState, LightClient, VerificationError,
 };

@@ -77,7 +77,7 @@ impl Fixture {
 
     fn create_handover(&self, signing_epoch: u64, log_index: u64, next: Option<ValidatorEpoch>) -> Handover {
         let mut header = self.create_header(log_index);
-        header.rules.added_fields = next.map_or_else(Vec::new, |next| codec::encode(&next)).into();
+        header.rules.added_fields = AddedFields { next_epoch: next, ..AddedFields::default() }.encode();
         let certificate =
             self.certify_header(&self.create_epoch(signing_epoch), &self.list_keys(signing_epoch), &header);
         Handover { header, certificate }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use interlane_merkle::IndexTree;
 use interlane_network::Encoded;
-use interlane_primitives::{Bytes, ChainIndex, ChainRecord, Hash, Header, Height, Registry};
+use interlane_primitives::{Bytes, ChainIndex, ChainRecord, Hash, Header, Height, HistoryTable, Registry};
 use interlane_settlement::Settlement;
 use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
 
@@ -14,7 +14,7 @@ use crate::branch::Branch;
 /// Finalized blocks that stay in memory, so that a follower that resubscribes causes no disk read.
 const RECENT_BLOCK_COUNT: u64 = 64;
 /// Every validator snapshots the same heights, so that a joining one can compare their hashes.
-pub(crate) const SNAPSHOT_INTERVAL: u64 = 256;
+pub(crate) const SNAPSHOT_INTERVAL: u64 = interlane_primitives::SETTLEMENT_SNAPSHOT_INTERVAL;
 
 /// A block that the log has committed.
 pub(crate) struct CommittedBlock {
@@ -29,6 +29,8 @@ pub(crate) struct CommittedBlock {
     pub snapshot: Option<Settlement>,
     /// The tree under the header's `chains_root`. It is not read back from the archive.
     pub chain_tree: IndexTree,
+    /// The table after the block. It is not read back from the archive.
+    pub history: Arc<HistoryTable>,
     /// The update with every record and no input, which all relayers and leading sequencers get at the head.
     pub shared_update: OnceLock<Encoded<BaseUpdate>>,
 }
@@ -44,6 +46,7 @@ impl CommittedBlock {
             registry: branch.has_new_registry.then(|| settlement.registry().clone()),
             snapshot: settlement.head().height.is_multiple_of(SNAPSHOT_INTERVAL).then(|| settlement.clone()),
             chain_tree: settlement.chain_tree().clone(),
+            history: settlement.history().clone(),
             shared_update: OnceLock::new(),
         }
     }
@@ -73,12 +76,25 @@ pub(crate) struct FinalizedState {
     /// By chain index.
     pub records: Arc<Vec<ChainRecord>>,
     pub chain_tree: IndexTree,
+    pub history: Arc<HistoryTable>,
 }
 
 impl FinalizedState {
+    /// Returns the state after the head of `settlement`, which is known to be finalized.
+    pub fn from_snapshot(settlement: &Settlement) -> Self {
+        Self {
+            header: settlement.header().clone(),
+            registry: settlement.registry().clone(),
+            records: Arc::new((0..).map_while(|index| settlement.get_record(ChainIndex(index)).copied()).collect()),
+            chain_tree: settlement.chain_tree().clone(),
+            history: settlement.history().clone(),
+        }
+    }
+
     fn apply_block(&mut self, block: &CommittedBlock) {
         self.header = block.header.clone();
         self.chain_tree = block.chain_tree.clone();
+        self.history = block.history.clone();
         let records = Arc::make_mut(&mut self.records);
         records.resize(block.header.chain_count.into(), ChainRecord::default());
         for ChainUpdate { chain, .. } in block.chains.iter() {
@@ -101,11 +117,11 @@ pub(crate) struct Chain {
 impl Chain {
     /// Creates a chain whose `head` is known to be finalized: the genesis, or a snapshot.
     pub fn new(head: Branch) -> Self {
-        let settlement = &head.settlement;
-        let records = Arc::new((0..).map_while(|index| settlement.get_record(ChainIndex(index)).copied()).collect());
-        let (header, registry) = (settlement.header().clone(), settlement.registry().clone());
-        let finalized = FinalizedState { header, registry, records, chain_tree: settlement.chain_tree().clone() };
-        Self { finalized, head: Arc::new(head), blocks: VecDeque::new() }
+        Self {
+            finalized: FinalizedState::from_snapshot(&head.settlement),
+            head: Arc::new(head),
+            blocks: VecDeque::new(),
+        }
     }
 
     /// Returns the canonical block at `height`, if it is in memory.

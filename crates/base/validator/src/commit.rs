@@ -18,13 +18,14 @@ const BACKFILL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Runs until the process stops, or until the log commits an entry that breaks the settlement rules.
 pub(crate) async fn apply_log(validator: Arc<Validator>) {
+    let mut used_peers = Default::default();
     loop {
         let log_index = validator.get_head().log_index() + 1;
         let Ok(entry) = validator.runtime().timeout(BACKFILL_TIMEOUT, validator.log.wait_for_entry(log_index)).await
         else {
             if validator.log.get_tip_index() >= log_index {
                 let wait_duration = validator.runtime().now() - validator.get_head().applied_at;
-                validator.import_snapshot_if_pruned(log_index, wait_duration).await;
+                validator.import_snapshot_if_pruned(log_index, wait_duration, &mut used_peers).await;
             }
             continue;
         };

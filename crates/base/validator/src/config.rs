@@ -14,8 +14,8 @@ pub struct Config {
     /// How late a proposal may be before its proposer is skipped. It must exceed the validators' round trip plus a
     /// disk sync. The default is the block time, and at least 150 ms.
     pub timeout_margin_ms: Option<u64>,
-    /// How long finalized blocks are kept. Blocks that a chain needs to be rebuilt from its snapshot are kept
-    /// regardless. The default keeps everything, which an audit from the genesis needs.
+    /// How long finalized blocks are kept. Those above the network's floor are kept regardless. The default keeps
+    /// everything.
     pub retention_ms: Option<u64>,
 }
 

@@ -14,8 +14,10 @@ mod commit;
 mod commitment_age;
 mod config;
 mod consumed_counts;
+mod history;
 mod membership;
 mod paid_items;
+mod pins;
 mod pools;
 mod proposals;
 mod queries;
@@ -156,9 +158,8 @@ pub async fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> 
     runtime.spawn(archiver::run_archiver(validator.clone(), archive_receiver));
     runtime.spawn(consumed_counts::refresh_consumed_counts(validator.clone()));
     runtime.spawn(commitment_age::report_commitment_ages(validator.clone()));
-    if let Some(retention_ms) = config.retention_ms {
-        runtime.spawn(retention::enforce_retention(validator.clone(), retention_ms));
-    } else {
+    runtime.spawn(retention::follow_floor(validator.clone()));
+    if config.retention_ms.is_none() {
         runtime.spawn(snapshot_sync::recompute_skipped_blocks(validator.clone()));
     }
     Ok(Handle(validator))

@@ -3,13 +3,15 @@
 use std::sync::Arc;
 
 use interlane_network::Publisher;
-use interlane_primitives::{Block, ChainIndex, ChainRecord, FinalityProof, Header, Height, Inclusion, NodeId, codec};
+use interlane_primitives::{
+    Block, ChainIndex, ChainRecord, Feature, FinalityProof, Header, Height, Inclusion, NodeId, codec,
+};
 use interlane_wire::Refusal;
 use interlane_wire::base::{
     BaseStatus, BaseUpdate, ChainFilter, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
 };
 
-use crate::chain::{CommittedBlock, FinalizedState};
+use crate::chain::{CommittedBlock, FinalizedState, SNAPSHOT_INTERVAL};
 use crate::validator::{Validator, convert_read_error};
 
 const MAX_HEADERS_PER_ANSWER: u32 = 2048;
@@ -82,13 +84,17 @@ impl Validator {
         self.run_query(peer, read_block).await
     }
 
-    fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, Refusal> {
+    pub fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, Refusal> {
         let recent = self.chain.read().get_block(height).cloned();
         recent.map_or_else(|| self.read_archived_block(height).map(Arc::new), Ok)
     }
 
     pub fn get_checkpoint(&self, request: GetCheckpoint) -> Result<Checkpoint, Refusal> {
         let finalized = self.chain.read().finalized.clone();
+        let has_committed_snapshot = |height: Height| {
+            height.is_multiple_of(SNAPSHOT_INTERVAL)
+                && finalized.registry.rules.get_version_at(height).has(Feature::CertifiedHistory)
+        };
         let (header, chains) = match request.height {
             None => {
                 self.check_head_is_current().map_err(Refusal::Unavailable)?;
@@ -99,6 +105,10 @@ impl Validator {
                 (genesis.header.header().clone(), genesis.chains)
             }
             Some(height) if height > finalized.header.height => return Err(refuse_unfinalized(height)),
+            Some(height) if has_committed_snapshot(height) => {
+                let state = self.get_settlement(height)?;
+                (state.header().clone(), prove_records(&FinalizedState::from_snapshot(&state), &request.chains))
+            }
             Some(height) => {
                 let block = self.get_block(height)?;
                 let chains = block.chains.iter().map(|update| &update.chain);
@@ -117,7 +127,7 @@ impl Validator {
     }
 
     /// Links the finalized `header` to the first certified header that names it, or a descendant, as finalized.
-    fn prove_finality(&self, header: Header) -> Result<FinalityProof, Refusal> {
+    pub fn prove_finality(&self, header: Header) -> Result<FinalityProof, Refusal> {
         let height = header.height;
         let mut witness = self.get_header(height + 1)?;
         while witness.header.finalized.height < height || witness.certificate.is_none() {
@@ -135,7 +145,7 @@ impl Validator {
         let mut headers = Vec::<Header>::new();
         for height in (0..=last.height).rev().take(count.min(MAX_HEADERS_PER_ANSWER) as usize) {
             let expected_hash = headers.last().map_or(last.hash, |child| child.parent_hash);
-            match self.get_header(height) {
+            match self.read_any_header(height) {
                 Ok(record) if record.hash == expected_hash => headers.push(record.header),
                 _ if !headers.is_empty() => break,
                 Ok(_) => {
@@ -168,7 +178,7 @@ impl Validator {
     }
 }
 
-fn refuse_unfinalized(height: Height) -> Refusal {
+pub(crate) fn refuse_unfinalized(height: Height) -> Refusal {
     Refusal::Unavailable(format!("the validator has not finalized base height {height}"))
 }
 

@@ -1,67 +1,89 @@
-//! Decides which old blocks may be deleted.
+//! Keeps the pins of the floor, and deletes the blocks that are below both the floor and the node's own retention.
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_availability::{count_replayable_blocks, fetch_rebuild_height};
-use interlane_primitives::{ChainIndex, Height, Registry};
-use interlane_settlement::Settlement;
+use interlane_primitives::{Header, Height, Registry};
 use tokio::sync::mpsc;
 
 use crate::archiver::ArchiveWrite;
-use crate::chain::SNAPSHOT_INTERVAL;
 use crate::validator::Validator;
 
+const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// Leaves the disk to new blocks while a long history is pruned.
 const STEP_DELAY: Duration = Duration::from_millis(200);
 
-/// Prunes the blocks that no replay of the last `retention_ms` needs, and that no chain needs to be rebuilt.
-pub(crate) async fn enforce_retention(validator: Arc<Validator>, retention_ms: u64) {
-    let parameters = validator.genesis.parameters;
-    // A joining validator needs a snapshot that f+1 others hold, although each of them prunes at another time.
-    let min_retained_count = 2 * SNAPSHOT_INTERVAL;
-    let replayable_count = count_replayable_blocks(retention_ms, parameters.block_time_ms);
+pub(crate) async fn follow_floor(validator: Arc<Validator>) {
+    let (archive, mut pruned_height) = (&validator.archive, 0);
     loop {
-        validator.runtime().sleep(parameters.block_time() * SNAPSHOT_INTERVAL as u32).await;
-        let registry = validator.chain.read().finalized.registry.clone();
-        let ledger_height =
-            validator.run_blocking(Validator::find_committed_ledger_height).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot read a snapshot, so nothing is pruned");
-                0
-            });
-        let archived_height = validator.archive.get_archived_height();
-        let replay_height = ledger_height.min(archived_height.saturating_sub(replayable_count));
-        let height = (validator.fetch_prunable_height(&registry, replay_height).await)
-            .min(archived_height.saturating_sub(min_retained_count));
-        let (height, (completion, mut results)) = (height - height % SNAPSHOT_INTERVAL, mpsc::channel(1));
-        loop {
-            validator.archive_writes.send(ArchiveWrite::Prune { height, completion: completion.clone() }).await.ok();
-            if results.recv().await != Some(false) {
-                break;
-            }
-            validator.runtime().sleep(STEP_DELAY).await;
+        validator.runtime().sleep(CHECK_INTERVAL).await;
+        let finalized = validator.chain.read().finalized.clone();
+        let floor_height = finalized.history.floor_height;
+        validator.record_floor_metrics(&finalized);
+        let needs_pins = validator.config.retention_ms.is_some() || archive.get_pruned_height() > 0;
+        // While the validator applies the entries after an imported snapshot, their floors can precede that snapshot.
+        let is_retained = (archive.get_pruned_height()..=archive.get_archived_height()).contains(&floor_height);
+        if !needs_pins || !is_retained {
+            continue;
+        }
+        if archive.get_pinned_height() < floor_height
+            && let Err(error) = validator.update_pins(finalized.history.clone()).await
+        {
+            tracing::warn!(floor_height, %error, "cannot store the inputs and headers that chains pin below the floor");
+            continue;
+        }
+        let height = validator.get_prunable_height(&finalized.header, &finalized.registry);
+        if height > pruned_height {
+            prune_blocks(&validator, height).await;
+            pruned_height = height;
         }
     }
 }
 
+async fn prune_blocks(validator: &Validator, height: Height) {
+    let (completion, mut results) = mpsc::channel(1);
+    loop {
+        validator.archive_writes.send(ArchiveWrite::Prune { height, completion: completion.clone() }).await.ok();
+        if results.recv().await != Some(false) {
+            return;
+        }
+        validator.runtime().sleep(STEP_DELAY).await;
+    }
+}
+
 impl Validator {
-    /// Returns the height up to which no rollup needs blocks, nor a replay from `replay_height`.
-    async fn fetch_prunable_height(&self, registry: &Registry, replay_height: Height) -> Height {
-        let parameters = *self.get_head().settlement.parameters();
-        // Executing an input needs the headers that its proofs may cite.
-        let header_count = parameters.max_unfinalized_blocks + parameters.max_anchor_lag + parameters.proof_window;
-        fetch_rebuild_height(&self.network, registry).await.min(replay_height).saturating_sub(header_count)
+    /// Returns the height up to which the floor and this node's settings allow deletion, at the `finalized` header.
+    pub fn get_prunable_height(&self, finalized: &Header, registry: &Registry) -> Height {
+        let block_time_ms = self.genesis.parameters.block_time_ms;
+        registry.rules.history.get_prunable_height(block_time_ms, finalized, self.config.retention_ms)
     }
 
-    /// Returns the newest snapshot's height if the ledger has committed all of its input up to there, and otherwise 0.
-    ///
-    /// The ledger has no snapshots in a storage group: every validator holds its committed state.
-    fn find_committed_ledger_height(&self) -> io::Result<Height> {
-        let height = self.archive.get_archived_height() / SNAPSHOT_INTERVAL * SNAPSHOT_INTERVAL;
-        let snapshot = Settlement::decode_snapshot(&self.archive.read_snapshot(height)?).map_err(io::Error::other)?;
-        let committed_number = self.chain.read().finalized.records[0].commitment.block_number;
-        let record = snapshot.get_record(ChainIndex::LEDGER);
-        Ok(if record.is_some_and(|record| record.input.number <= committed_number) { height } else { 0 })
+    /// Succeeds if the validator holds the blocks above the floor, and what the chains pin below it.
+    pub fn check_floor(&self) -> Result<(), String> {
+        let floor_height = self.chain.read().finalized.history.floor_height;
+        // An earlier release has pruned only what no chain needed, before the first floor.
+        let pruned_height = self.archive.get_pruned_height();
+        if floor_height > 0 && self.archive.get_pinned_height() < pruned_height {
+            return Err(format!(
+                "the validator has not copied the inputs that chains pin below height {pruned_height}"
+            ));
+        }
+        Ok(())
+    }
+
+    fn record_floor_metrics(&self, finalized: &crate::chain::FinalizedState) {
+        let (history, policy) = (&finalized.history, &finalized.registry.rules.history);
+        let get_age_seconds = |height: Height| {
+            (finalized.header.height.saturating_sub(height) * self.genesis.parameters.block_time_ms) as f64 / 1000.0
+        };
+        metrics::gauge!("interlane_base_floor_height").set(history.floor_height as f64);
+        // The floor moves at the latest one step after the retention.
+        let own_seconds = self.config.retention_ms.map(|retention_ms| retention_ms as f64 / 1000.0);
+        let policy_ms = policy.retention_ms.unwrap_or(0).max(policy.snapshot_interval_ms);
+        let due_seconds = own_seconds.map(|seconds| 2.0 * seconds.max(policy_ms as f64 / 1000.0));
+        let is_paused = due_seconds.is_some_and(|due_seconds| {
+            policy.retention_ms.is_none() || get_age_seconds(history.floor_height) > due_seconds
+        });
+        metrics::gauge!("interlane_base_pruning_paused").set(f64::from(is_paused));
     }
 }

@@ -8,8 +8,9 @@ use futures::channel::oneshot;
 use futures::{FutureExt, TryFutureExt};
 use interlane_primitives::NodeId;
 use interlane_wire::base::{
-    CompressedAttestation, GetBaseStatus, ListSettlementSnapshots, MAX_CHANGE_OPERATIONS, PostChange, PostDeliveries,
-    PostEpochVote, PostEquivocation, PostFault, PostLedgerTransactions, PostReadiness, PostSlots,
+    CompressedAttestation, GetBaseStatus, GetHistoryTable, GetSettlementState, ListSettlementSnapshots,
+    MAX_CHANGE_OPERATIONS, PostChange, PostDeliveries, PostEpochVote, PostEquivocation, PostFault,
+    PostLedgerTransactions, PostReadiness, PostSlots,
 };
 use interlane_wire::{Method, Refusal, Undecoded};
 use parking_lot::Mutex;
@@ -31,6 +32,9 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     serve_inline(validator, |validator, _, GetBaseStatus| Ok(validator.get_status()));
     serve_on_thread(validator, |validator, _, request| validator.get_checkpoint(request));
     serve_on_thread(validator, |validator, _, request| validator.get_headers(request));
+    serve_on_thread(validator, |validator, _, GetHistoryTable| validator.prove_history());
+    serve_on_thread(validator, |validator, _, request| validator.get_inputs(request));
+    serve_on_thread(validator, |validator, _, GetSettlementState { height }| validator.get_settlement_state(height));
     serve_on_thread(validator, |validator, peer, ListSettlementSnapshots| {
         validator.check_validator(peer).and_then(|()| validator.list_snapshots())
     });
@@ -47,6 +51,7 @@ pub(crate) fn register_handlers(validator: &Arc<Validator>) {
     serve_on_thread(validator, |validator, _, PostEquivocation(slots)| validator.admit_equivocation(slots));
     serve_method(validator, route_change, |validator, _, PostChange(change)| validator.admit_change(change));
     serve_on_thread(validator, |validator, peer, PostReadiness(signal)| validator.admit_readiness(peer, signal));
+    serve_on_thread(validator, Validator::admit_history_signals);
     serve_on_thread(validator, |validator, _, PostFault(request)| validator.admit_fault(request));
     serve_on_thread(validator, |validator, _, PostDeliveries(deliveries)| {
         apply_to_all(deliveries, |delivery| validator.admit_delivery(delivery))

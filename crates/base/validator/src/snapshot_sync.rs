@@ -1,8 +1,10 @@
 //! Joining after the other validators have pruned the entries that this one lacks.
 //!
-//! A header does not commit to the whole settlement state, so a snapshot is trusted when f+1 validators list its hash,
-//! or when replaying the log from it leads to such a snapshot. The validator starts no later than a correct one has
-//! pruned, so it holds every block that a chain still needs. After a forced rejoin, one survivor's snapshot can suffice.
+//! The validator starts at or below the floor, from any one peer's snapshot whose hash a finalized header states.
+//!
+//! Before the first floor, only earlier releases have pruned, and no header states a hash. A snapshot is then trusted when
+//! f+1 validators list its hash, or when replaying the log from it leads to such a snapshot. The validator starts no later than a
+//! correct one has pruned, so it holds every block that a chain still needs. After a forced rejoin, one survivor's snapshot can suffice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -10,12 +12,12 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_consensus::MAX_CERTIFICATE_DISTANCE;
-use interlane_primitives::{Hashable, Height, NodeId, get_fault_tolerance};
+use interlane_primitives::{Hashable, Header, Height, NodeId, get_fault_tolerance};
 use interlane_runtime::catch_panic;
 use interlane_settlement::{Settlement, SettlementError};
 use interlane_wire::Refusal;
 use interlane_wire::base::{
-    CertifiedHeader, GetSettlementSnapshot, ListSettlementSnapshots, SettlementSnapshot, SnapshotInfo,
+    CertifiedHeader, GetHistoryTable, GetSettlementSnapshot, ListSettlementSnapshots, SettlementSnapshot, SnapshotInfo,
 };
 use tokio::sync::Notify;
 
@@ -83,9 +85,14 @@ impl Validator {
         Ok(SettlementSnapshot { state: state.into(), log_floor })
     }
 
-    /// Continues from the oldest usable snapshot if f+1 validators no longer have the entry at `missing_index`, which
-    /// this one has awaited for `wait_duration`.
-    pub async fn import_snapshot_if_pruned(&self, missing_index: u64, wait_duration: Duration) {
+    /// Continues from a snapshot if the peers no longer have the entry at `missing_index`, which this validator has awaited
+    /// for `wait_duration`. `used_peers` are those that have already supplied a snapshot below the floor.
+    pub async fn import_snapshot_if_pruned(
+        &self,
+        missing_index: u64,
+        wait_duration: Duration,
+        used_peers: &mut BTreeSet<NodeId>,
+    ) {
         let threshold = get_fault_tolerance(self.get_epoch().validators.len()) + 1;
         let peers: Vec<_> = self.iter_peers().collect();
         let calls = peers.iter().map(|&peer| self.network.call(peer, &ListSettlementSnapshots, LIST_TIMEOUT));
@@ -99,6 +106,16 @@ impl Validator {
             }
         }
         let is_stuck = wait_duration >= FULL_HISTORY_TIMEOUT && self.progress.lock().live_entry_count == 0;
+        let may_get_full_history = pruned_heights.len() < peers.len() && wait_duration < FULL_HISTORY_TIMEOUT;
+        let is_pruned =
+            pruned_heights.len() >= threshold && (self.config.retention_ms.is_some() || !may_get_full_history);
+        let is_stuck = is_stuck && !pruned_heights.is_empty();
+        if !is_pruned && !is_stuck {
+            return;
+        }
+        if let Some(finalized) = self.fetch_newest_floor(&peers).await {
+            return self.import_committed_snapshot(&finalized, &holders, used_peers).await;
+        }
         // The operator trusts the survivors, of which fewer than f+1 may be within the retention.
         if is_stuck
             && self.log.has_forced_rejoin()
@@ -112,8 +129,7 @@ impl Validator {
                 }
             }
         }
-        let may_get_full_history = pruned_heights.len() < peers.len() && wait_duration < FULL_HISTORY_TIMEOUT;
-        if pruned_heights.len() < threshold || (self.config.retention_ms.is_none() && may_get_full_history) {
+        if !is_pruned {
             return;
         }
         // One of the f+1 validators that have pruned most is correct, so no chain needs the blocks up to this height.
@@ -136,6 +152,46 @@ impl Validator {
                     continue;
                 }
                 if self.import_snapshot(peer, info, target).await {
+                    return;
+                }
+            }
+        }
+    }
+
+    /// Returns the newest finalized header with a floor that any of `peers` proves.
+    async fn fetch_newest_floor(&self, peers: &[NodeId]) -> Option<Header> {
+        let calls = peers.iter().map(|&peer| self.network.call_with_idle_timeout(peer, &GetHistoryTable, LIST_TIMEOUT));
+        let proofs = join_all(calls).await.into_iter().flatten();
+        let headers =
+            proofs.filter_map(|proof| Some(self.client.light_client().verify_history(&proof).ok()?.header().clone()));
+        headers.filter(|header| header.get_floor_height() > 0).max_by_key(|header| header.height)
+    }
+
+    /// Continues from the snapshot that is nearest to what this node's settings keep, or else from that of the floor.
+    ///
+    /// A peer can supply an old snapshot and withhold the entries after it, so each is used below the floor only once.
+    async fn import_committed_snapshot(
+        &self,
+        finalized: &Header,
+        holders: &BTreeMap<SnapshotInfo, BTreeSet<NodeId>>,
+        used_peers: &mut BTreeSet<NodeId>,
+    ) {
+        let floor_height = finalized.get_floor_height();
+        let preferred_height = self.get_prunable_height(finalized, self.get_head().settlement.registry());
+        let mut listed = Vec::from_iter(holders.iter().filter(|(info, _)| info.height <= floor_height));
+        listed.sort_by_key(|(info, _)| (info.height > preferred_height, info.height.abs_diff(preferred_height)));
+        let threshold = get_fault_tolerance(self.get_epoch().validators.len()) + 1;
+        let mut attempts = BTreeSet::new();
+        for (&info, peers) in listed {
+            let is_floor = info.height == floor_height;
+            for &peer in peers {
+                if (!is_floor && used_peers.contains(&peer)) || !attempts.insert((peer, is_floor)) {
+                    continue;
+                }
+                let is_trusted = peers.len() >= threshold
+                    || self.client.fetch_settlement_hash(info.height).await.is_ok_and(|hash| hash == Some(info.hash));
+                if is_trusted && self.import_snapshot(peer, info, info).await {
+                    used_peers.extend((!is_floor).then_some(peer));
                     return;
                 }
             }
@@ -195,7 +251,7 @@ impl Validator {
         let request = GetSettlementSnapshot { height: info.height };
         let answer = self.network.call_with_idle_timeout(peer, &request, DOWNLOAD_IDLE_TIMEOUT).await;
         let SettlementSnapshot { state, log_floor } = answer.map_err(|error| error.to_string())?;
-        let hash = SnapshotInfo::hash_state(&state);
+        let hash = interlane_primitives::hash_settlement_snapshot(&state);
         if hash != info.hash {
             return Err(format!("wrong snapshot hash: expected {}, actual {hash}", info.hash));
         }

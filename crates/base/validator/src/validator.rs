@@ -116,6 +116,7 @@ impl Validator {
         if unarchived_count > SNAPSHOT_INTERVAL {
             return Err(format!("the validator has not stored {unarchived_count} finalized blocks"));
         }
+        self.check_floor()?;
         self.log.check_copies()?;
         if self.can_recompute_skipped_blocks() {
             return Err("the validator has not recomputed the blocks that its snapshot skipped".into());

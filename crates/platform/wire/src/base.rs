@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::limits::{MAX_CHAINS, MAX_REPORT_RELEASES};
 use interlane_primitives::{
     ApprovedChange, Attestation, Block, BlockInput, BlockRef, Bytes, ChainIndex, ChainRecord, ChainSet, ChainSpec,
-    CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, Inclusion, Readiness,
-    Registry, Signed, Slot, SlotHeader,
+    CommitmentReport, Delivery, EpochVote, FaultRequest, FinalityProof, Hash, Header, Height, HistorySignal,
+    HistoryTable, Inclusion, Readiness, Registry, Signed, Slot, SlotHeader,
 };
 
 use crate::compression::{CompressedField, compress_field, decompress_field};
@@ -17,6 +17,10 @@ use crate::compression::{CompressedField, compress_field, decompress_field};
 pub const MAX_ATTESTED_COMMITMENTS: usize = 256;
 /// Operations in one [`PostChange`]: twice the most assets.
 pub const MAX_CHANGE_OPERATIONS: u32 = 1 << 17;
+/// Signals in one [`PostHistorySignals`].
+pub const MAX_HISTORY_SIGNALS: usize = 256;
+/// The snapshots of one chain for which a validator keeps a storage node's signals.
+pub const MAX_SIGNALLED_SNAPSHOTS: usize = 4;
 /// The encoded reports of one attestation. Each can have the totals of every asset of rules version 1.
 const MAX_ATTESTED_BYTES: usize = 16 << 20;
 /// One encoded report. It exceeds [`MAX_REPORT_RELEASES`] of the longest releases, with all totals.
@@ -31,6 +35,8 @@ crate::define_methods! {
     105: ListSettlementSnapshots => Vec<SnapshotInfo>,
     106: GetSettlementSnapshot => SettlementSnapshot,
     107: GetRegistryProof => Option<Checkpoint>,
+    108: GetHistoryTable => HistoryProof,
+    109: GetInputs => Vec<BlockInput>,
     110: PostSlots => (),
     111: PostAttestation => (),
     112: PostEpochVote => (),
@@ -40,6 +46,8 @@ crate::define_methods! {
     116: PostChange => (),
     117: PostFault => (),
     118: PostReadiness => (),
+    119: PostHistorySignals => (); max_elements = MAX_HISTORY_SIGNALS,
+    120: GetSettlementState => Bytes,
 }
 
 /// The chains that a follower asks about.
@@ -145,7 +153,8 @@ pub struct BaseStatus {
 /// Call: the validator's newest finalized block, with proofs. A follower can start after it.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetCheckpoint {
-    /// Asks for this finalized height instead. Only the chains that changed in that block are then returned.
+    /// Asks for this finalized height instead. Only the chains that changed in that block are then returned, unless
+    /// [`Header::has_committed_snapshot`].
     pub height: Option<Height>,
     pub chains: ChainFilter,
     /// The hash of a registry that the caller has.
@@ -195,15 +204,35 @@ pub struct ListSettlementSnapshots;
 pub struct SnapshotInfo {
     pub height: Height,
     pub log_index: u64,
-    /// The result of [`SnapshotInfo::hash_state`].
+    /// The result of [`interlane_primitives::hash_settlement_snapshot`].
     pub hash: Hash,
 }
 
-impl SnapshotInfo {
-    /// Returns the hash of an encoded settlement state.
-    pub fn hash_state(state: &[u8]) -> Hash {
-        interlane_primitives::hash_value("settlement-snapshot", state)
-    }
+/// Call: the encoded settlement state after the finalized block at `height`, whose hash the next header has.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetSettlementState {
+    pub height: Height,
+}
+
+/// Call: the floor and the certified snapshots at the validator's newest finalized block.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHistoryTable;
+
+/// The answer to [`GetHistoryTable`].
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct HistoryProof {
+    pub finality: FinalityProof,
+    pub history: Arc<HistoryTable>,
+}
+
+/// Call: consecutive finalized inputs of one chain, newest first. They may be pinned ones below the floor.
+///
+/// The answer starts with block `last_number`, and may end before `first_number`.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetInputs {
+    pub chain: ChainIndex,
+    pub first_number: u64,
+    pub last_number: u64,
 }
 
 /// Call, from validators only: one listed snapshot.
@@ -311,3 +340,7 @@ pub struct PostFault(pub Signed<FaultRequest>);
 /// Notification, from its signer only: a pending validator's or storage node's signal, which it repeats while it is ready.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct PostReadiness(pub Signed<Readiness>);
+
+/// Notification, from their signer only: signals that it repeats until settlement has recorded their claims.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct PostHistorySignals(pub Vec<Signed<HistorySignal>>);

@@ -26,6 +26,12 @@ pub enum VerificationError {
     /// The header is authentic, so no other node can give a usable answer.
     #[error(transparent)]
     UnsupportedRules(#[from] UnsupportedRules),
+    #[error("the history table does not match the header at height {height}")]
+    WrongHistory { height: Height },
+    #[error("the settlement state at height {height} does not have a hash that the next header states")]
+    WrongSettlement { height: Height },
+    #[error("the inputs of chain index {chain} do not lead to the input hash of block {last_number}")]
+    WrongInputPage { chain: ChainIndex, last_number: u64 },
 }
 
 impl VerificationError {

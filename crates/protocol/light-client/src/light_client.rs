@@ -8,7 +8,7 @@ use interlane_primitives::{
     Parameters, Registry, ValidatorEpochs,
 };
 use interlane_settlement::{ConfigurationError, Settlement};
-use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
+use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint, HistoryProof};
 
 use crate::VerificationError;
 
@@ -142,6 +142,15 @@ impl LightClient {
         Ok(FinalizedHeader { header: first.clone(), block })
     }
 
+    /// Returns the finalized header of `proof`, if it has the hash of its history table.
+    pub fn verify_history(&self, proof: &HistoryProof) -> Result<FinalizedHeader, VerificationError> {
+        let finalized = self.verify_finality(&proof.finality)?;
+        if proof.history.compute_header_hash() != finalized.header.decode_added_fields().history_hash {
+            return Err(VerificationError::WrongHistory { height: finalized.block.height });
+        }
+        Ok(finalized)
+    }
+
     pub fn create_checkpoint_request(&self, height: Option<Height>, chains: &ChainFilter) -> GetCheckpoint {
         GetCheckpoint { height, chains: chains.clone(), known_registry_hash: self.genesis_header().registry_hash }
     }
@@ -158,8 +167,9 @@ impl LightClient {
         if let Some(expected) = height.filter(|&expected| expected != header.height) {
             return Err(VerificationError::WrongHeight { expected, actual: header.height });
         }
+        let has_all_chains = height.is_none() || header.has_committed_snapshot();
         let expected =
-            list_chains(header, chains).filter(|&index| height.is_none() || header.changed_chains.contains(index));
+            list_chains(header, chains).filter(|&index| has_all_chains || header.changed_chains.contains(index));
         verify_records(header, expected, checkpoint.chains.iter())?;
         let registry = select_registry(header, checkpoint.registry, self.genesis.header(), self.genesis.registry())?;
         Ok(FinalizedState { header: finalized, registry, chains: checkpoint.chains })

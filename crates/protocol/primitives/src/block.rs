@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::extension::implement_extended_borsh;
+use crate::extension::{FlagCarrier, deserialize_extension, implement_extended_borsh};
 use crate::{
     ApprovedChange, Attestation, BlockRef, Bytes, ChainIndex, CommitmentReport, Epoch, EpochEnd, ForcedBatch, Hash,
-    Hashable, Height, NodeSignature, Readiness, Rules, Signed, Slot, SlotTip,
+    Hashable, Height, HistorySignal, NodeSignature, Readiness, Rules, Signed, Slot, SlotTip,
 };
 
 /// The header of a base block. Its hash is the digest that the log certifies.
@@ -102,18 +102,32 @@ pub struct Body {
     pub signals: Signals,
 }
 
-/// The statements of nodes that let an approved change take effect.
+/// The statements of nodes that let an approved change take effect, or record stored history.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Signals {
     /// A validator's signature on [`crate::PendingActivation::compute_signal_hash`].
     pub rules: Option<NodeSignature>,
     /// The signals of one group are consecutive, and hand it over. They are applied before `rules`.
     pub readiness: Vec<Signed<Readiness>>,
+    /// The signals for one snapshot are consecutive, and certify it. They are applied before `readiness`.
+    pub history: Vec<Signed<HistorySignal>>,
 }
 
-implement_extended_borsh! {
-    Signals { rules }
-    extension: readiness
+// The fields of rules version 4 are one extension.
+impl BorshSerialize for Signals {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let is_extended = !self.readiness.is_empty() || !self.history.is_empty();
+        self.rules.serialize_with_flag(is_extended, writer)?;
+        if is_extended { (&self.readiness, &self.history).serialize(writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for Signals {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (rules, is_extended) = Option::deserialize_with_flag(reader)?;
+        let (readiness, history) = deserialize_extension(is_extended, reader)?;
+        Ok(Self { rules, readiness, history })
+    }
 }
 
 implement_extended_borsh! {

@@ -83,6 +83,10 @@ define_features! {
         ForwardingPrice,
         /// Validators, storage nodes and governors can be replaced, and the registry names the holders of keys.
         Membership,
+        /// Settlement records the chains' snapshots, the archives' progress and the retention floor.
+        CertifiedHistory,
+        /// A block's receipts root also covers the fields that its receipts' leaves omit.
+        ReceiptDetails,
     }
 }
 

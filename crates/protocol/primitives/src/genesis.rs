@@ -111,6 +111,11 @@ impl Parameters {
         head_height.saturating_add(self.certificate_lifetime.saturating_mul(2))
     }
 
+    /// Returns the lowest anchor of a slot after `header`, whose parameters these are. It never falls.
+    pub fn get_lowest_anchor_height(&self, header: &Header) -> u64 {
+        header.finalized.height.saturating_sub(self.max_anchor_lag)
+    }
+
     /// Returns whether new input should be held back at `head`, which is well before `max_unfinalized_blocks`.
     pub fn is_finality_stalled(&self, head: &Header) -> bool {
         head.height - head.finalized.height > self.finality_depth.midpoint(self.max_unfinalized_blocks)

@@ -9,7 +9,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use crate::extension::{implement_extended_borsh, is_default};
 use crate::{
     Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, ConsensusParameters, FeeParameters, Hash, Hashable,
-    Height, NodeGroup, NodeId, NodeSignature, RulesActivation, RulesSchedule,
+    Height, HistoryPolicy, NodeGroup, NodeId, NodeSignature, RulesActivation, RulesSchedule,
 };
 
 /// A chain's state at block 0.
@@ -246,6 +246,8 @@ pub enum RegistryOperation {
         node: NodeId,
         member: String,
     },
+    /// Takes effect at once. The floor never falls, so a longer retention fills up over time.
+    SetHistoryPolicy(HistoryPolicy),
 }
 
 /// Operations that the governors approve together.

@@ -4,9 +4,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::extension::{implement_extended_borsh, is_default};
+use crate::extension::{FlagCarrier, deserialize_extension, is_default};
 use crate::{
-    Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Height, Membership, NodeId, Usage, hash_value,
+    Bytes, ChainId, ChainIndex, ChainSet, FeeChange, FeeParameters, Hash, Header, Height, HistoryPolicy, Membership,
+    NodeId, Usage, ValidatorEpoch, codec, hash_value,
 };
 
 /// Selects which base blocks are valid and what a chain's block executes. [`crate::Feature`] lists what each adds.
@@ -105,7 +106,7 @@ pub struct Rules {
     pub drain_times_ms: Vec<(ChainIndex, u64)>,
     /// How many of [`RulesSchedule::fee_changes`] are in effect.
     pub fee_change_count: u32,
-    /// The encoding of the header fields that versions after 3 add; see [`crate::Header::decode_next_epoch`]. A program
+    /// The encoding of [`AddedFields`], the header fields that versions after 3 add. A program
     /// that lacks those versions can therefore still authenticate their headers, and report which version it needs.
     pub added_fields: Bytes,
 }
@@ -114,6 +115,47 @@ impl Rules {
     /// Returns the rules of `version` with the limits of the genesis.
     pub fn new(version: RulesVersion) -> Self {
         Self { version, ..Self::default() }
+    }
+}
+
+/// The header fields of rules version 4.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AddedFields {
+    /// The epoch that starts with the next log entry, if this entry is the last of its own.
+    pub next_epoch: Option<ValidatorEpoch>,
+    /// The [`crate::HistoryTable::floor_height`].
+    pub floor_height: Height,
+    /// The result of [`crate::HistoryTable::compute_header_hash`].
+    pub history_hash: Hash,
+    /// The result of [`crate::hash_settlement_snapshot`] for the parent block, if validators store its state.
+    pub settlement_hash: Option<Hash>,
+}
+
+impl AddedFields {
+    /// Returns the value of [`Rules::added_fields`], which is empty for the default.
+    pub fn encode(&self) -> Bytes {
+        if is_default(self) { Bytes::new() } else { codec::encode(self).into() }
+    }
+}
+
+impl Header {
+    /// Returns the fields of rules version 4. Those of later versions may follow them.
+    pub fn decode_added_fields(&self) -> AddedFields {
+        match &self.rules.added_fields[..] {
+            [] => AddedFields::default(),
+            mut bytes => AddedFields::deserialize_reader(&mut bytes).unwrap_or_default(),
+        }
+    }
+
+    /// Returns the height above which ready nodes hold all history.
+    pub fn get_floor_height(&self) -> Height {
+        self.decode_added_fields().floor_height
+    }
+
+    /// Returns whether the next header has the hash of the settlement state after this block.
+    pub fn has_committed_snapshot(&self) -> bool {
+        self.rules.version.has(crate::Feature::CertifiedHistory)
+            && self.height.is_multiple_of(crate::SETTLEMENT_SNAPSHOT_INTERVAL)
     }
 }
 
@@ -170,11 +212,27 @@ pub struct RulesSchedule {
     pub fee_changes: Vec<FeeChange>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub membership: Membership,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub history: HistoryPolicy,
 }
 
-implement_extended_borsh! {
-    RulesSchedule { activations, pending, freezes, fee_changes }
-    extension: membership
+// The fields of rules version 4 are one extension.
+impl BorshSerialize for RulesSchedule {
+    fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
+        let is_extended = !is_default(&self.membership) || !is_default(&self.history);
+        self.activations.serialize_with_flag(is_extended, writer)?;
+        BorshSerialize::serialize(&(&self.pending, &self.freezes, &self.fee_changes), writer)?;
+        if is_extended { BorshSerialize::serialize(&(&self.membership, &self.history), writer) } else { Ok(()) }
+    }
+}
+
+impl BorshDeserialize for RulesSchedule {
+    fn deserialize_reader<R: std::io::Read>(reader: &mut R) -> std::io::Result<Self> {
+        let (activations, is_extended) = Vec::deserialize_with_flag(reader)?;
+        let (pending, freezes, fee_changes) = BorshDeserialize::deserialize_reader(reader)?;
+        let (membership, history) = deserialize_extension(is_extended, reader)?;
+        Ok(Self { activations, pending, freezes, fee_changes, membership, history })
+    }
 }
 
 impl RulesSchedule {

@@ -51,7 +51,7 @@ pub struct ValidatorEpoch {
 impl Header {
     /// Returns the epoch that starts with the next log entry, if this entry is the last of its own.
     pub fn decode_next_epoch(&self) -> Option<ValidatorEpoch> {
-        ValidatorEpoch::deserialize_reader(&mut &self.rules.added_fields[..]).ok()
+        self.decode_added_fields().next_epoch
     }
 }
 
@@ -171,8 +171,8 @@ mod tests {
 
     fn certify_header(signing_epoch: u64, log_index: u64, next_epoch: Option<u64>) -> Handover {
         let mut header = Header { log_index, ..Header::default() };
-        header.rules.added_fields =
-            next_epoch.map_or_else(Vec::new, |next| codec::encode(&create_epoch(next).0)).into();
+        let next_epoch = next_epoch.map(|next| create_epoch(next).0);
+        header.rules.added_fields = crate::AddedFields { next_epoch, ..Default::default() }.encode();
         let (epoch, keys) = create_epoch(signing_epoch);
         let verifier = CertificateVerifier::for_epoch(NetworkId::default(), &epoch);
         Handover { certificate: verifier.sign_certificate(&keys[..3], 1, header.compute_hash()), header }

@@ -1,7 +1,7 @@
 //! The rules by which a network adopts a rules version and raises its limits.
 
 use interlane_primitives::{
-    Height, Limits, NodeKey, NodeSignature, Parameters, PendingActivation, Registry, Rules, RulesActivation,
+    Feature, Height, Limits, NodeKey, NodeSignature, Parameters, PendingActivation, Registry, Rules, RulesActivation,
     RulesSchedule, RulesVersion, get_quorum,
 };
 
@@ -59,6 +59,10 @@ impl BlockBuilder<'_> {
             let mut registry = Registry::clone(registry);
             registry.rules.pending = None;
             registry.rules.activations.push(activation);
+            if activation.version.has(Feature::CertifiedHistory) && !self.rules_version().has(Feature::CertifiedHistory)
+            {
+                self.mark_uncertified_starts();
+            }
             self.state.set_registry(self.parent.network_id(), registry);
         }
         Ok(self.rules_version().check_supported()?)

@@ -20,6 +20,7 @@ pub(crate) enum Phase {
     Commitments,
     EpochEnd,
     Changes,
+    History,
     Readiness,
     RulesSignal,
 }
@@ -60,7 +61,7 @@ impl<'a> BlockBuilder<'a> {
     ) -> Result<Self, SettlementError> {
         let body = Body { fault, ..Body::default() };
         let mut builder = Self {
-            state: parent.state().clone(),
+            state: BlockState { snapshot_hash: None, ..parent.state().clone() },
             body_bytes: codec::get_encoded_length(&body),
             parent,
             verifier,
@@ -96,6 +97,7 @@ impl<'a> BlockBuilder<'a> {
         self.apply_scheduled_changes();
         self.close_drained_escrow();
         self.end_inactive_epoch();
+        self.advance_floor();
         let mut settlement = self.parent;
         settlement.append_block(self.timestamp_ms, &self.body, self.state);
         let block = Block { header: settlement.header().clone(), body: self.body };

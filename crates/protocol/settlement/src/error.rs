@@ -108,7 +108,7 @@ pub enum SettlementError {
     InactiveRules(RulesVersion),
     #[error(
         "the network has no governors, so a change can only activate rules, from version 3 revoke, freeze or resume, \
-         and from version 4 move nodes and replace validators and storage nodes"
+         and from version 4 move nodes, replace validators and storage nodes, and set the history policy"
     )]
     NoGovernors,
     #[error("no activation is pending, or validator {0} has already signalled support for it")]
@@ -128,4 +128,13 @@ pub enum SettlementError {
     MemberNotReady { group: NodeGroup, node: NodeId },
     #[error("{actual} new members of {group} have signalled their readiness, expected {expected}")]
     TooFewReadyMembers { group: NodeGroup, expected: usize, actual: usize },
+
+    #[error("the height of a history signal is {actual}, expected {lowest} to {highest}")]
+    HistorySignalHeight { lowest: Height, highest: Height, actual: Height },
+    #[error("node {0} has signalled twice, or is not the archiver or storage member that its history signal needs")]
+    UnexpectedHistorySigner(NodeId),
+    #[error("{0:?} is not at a finalized snapshot height, not committed, or not newer than the recorded claim")]
+    InvalidHistoryClaim(Box<interlane_primitives::HistoryClaim>),
+    #[error("{actual} storage nodes have signalled a snapshot of chain index {chain}, expected {expected}")]
+    TooFewSnapshotSignals { chain: interlane_primitives::ChainIndex, expected: usize, actual: usize },
 }

@@ -30,7 +30,9 @@ impl BlockBuilder<'_> {
             if builder.rules_version().has(Feature::RegistryChecks) {
                 check_new_problems(current, change, &registry, parent.fault_key(), builder.rules_version())?;
             }
+            let previous_policy = current.rules.history.clone();
             builder.state.set_registry(parent.network_id(), registry);
+            builder.adopt_history_policy(&previous_policy);
             builder.body.changes.push(approved);
             Ok(())
         })
@@ -96,6 +98,7 @@ fn apply_change(
         | RegistryOperation::SetValidators { .. }
         | RegistryOperation::SetStorageGroup { .. }
         | RegistryOperation::CancelMembers(_) => !version.has(Feature::Membership),
+        RegistryOperation::SetHistoryPolicy(_) => !version.has(Feature::CertifiedHistory),
         _ => true,
     };
     if current.governors.is_empty() && (change.operations.is_empty() || change.operations.iter().any(needs_governors)) {
@@ -159,6 +162,7 @@ fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
         | RegistryOperation::CancelMembers(_)
         | RegistryOperation::SetKeyHolder { .. }
         | RegistryOperation::SetGovernors { .. } => Some(Feature::Membership),
+        RegistryOperation::SetHistoryPolicy(_) => Some(Feature::CertifiedHistory),
         _ => None,
     }
 }
@@ -251,6 +255,7 @@ fn apply_operation(
         RegistryOperation::SetKeyHolder { node, member } => {
             drop(registry.rules.membership.key_holders.insert(node, member))
         }
+        RegistryOperation::SetHistoryPolicy(policy) => registry.rules.history = policy,
         RegistryOperation::CancelMembers(group) => {
             remove_pending_members(registry, group).ok_or(SettlementError::NoPendingMembers(group))?;
         }

@@ -15,6 +15,7 @@ mod error;
 mod escrow;
 mod fees;
 mod governance;
+mod history;
 mod inflows;
 mod inputs;
 mod log;

@@ -7,19 +7,23 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_merkle::IndexTree;
 use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{
-    Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Feature, Genesis, Hash,
-    Hashable, Header, Height, Inclusion, Limits, NetworkId, NodeId, Parameters, Registry, Rules, RulesVersion,
-    SignatureVerifier, Signed,
+    AddedFields, Amount, Block, BlockRef, Body, ChainId, ChainIndex, ChainRecord, Fault, FaultRequest, Feature,
+    Genesis, Hash, Hashable, Header, Height, HistoryTable, Inclusion, Limits, NetworkId, NodeId, Parameters, Registry,
+    Rules, RulesVersion, SignatureVerifier, Signed, hash_settlement_snapshot,
 };
 
 use crate::activation::compute_rules;
 use crate::epochs::open_epoch;
 use crate::membership::compute_next_epoch;
-use crate::snapshot::{deserialize_states, list_input_heights, restore_input_heights, serialize_states};
+use crate::snapshot::{
+    deserialize_states, list_histories, list_input_heights, restore_histories, restore_input_heights, serialize_states,
+};
 use crate::state::BlockState;
 use crate::{BlockBuilder, ConfigurationError, SettlementError, Transition, validate_genesis};
 
-const SNAPSHOT_VERSION: u8 = 3;
+const SNAPSHOT_VERSION: u8 = 4;
+/// Written under rules version 3.
+const SNAPSHOT_VERSION_WITHOUT_HISTORY: u8 = 3;
 /// Written before rules version 3, so that validators whose program lacks those rules list the same hashes.
 const SNAPSHOT_VERSION_WITHOUT_HEIGHTS: u8 = 2;
 /// It differs from version 2 only in its states, which [`crate::snapshot`] tells apart.
@@ -96,6 +100,10 @@ impl Settlement {
             return Err(SettlementError::EarlyBlock { earliest_ms, actual_ms: timestamp_ms });
         }
         let mut parent = self.clone();
+        if self.header.has_committed_snapshot() {
+            let state = parent.states.back_mut().expect("the head's state is retained");
+            Arc::make_mut(state).snapshot_hash = Some(hash_settlement_snapshot(&self.encode_snapshot()));
+        }
         if let Some(request) = &fault {
             verifier.verify_quorum(request.value.compute_hash(), &[request.signature], self.fault_key.as_slice(), 1)?;
             parent.apply_fault(request.value, timestamp_ms)?;
@@ -113,6 +121,8 @@ impl Settlement {
         commitments.into_iter().try_for_each(|report| builder.add_commitment(report))?;
         epoch_end.into_iter().try_for_each(|grounds| builder.end_epoch(grounds))?;
         changes.into_iter().try_for_each(|change| builder.add_change(change))?;
+        (signals.history.chunk_by(|left, right| crate::history::is_same_snapshot(&left.value, &right.value)))
+            .try_for_each(|signals| builder.add_history_signals(signals.into()))?;
         (signals.readiness.chunk_by(|left, right| left.value.group == right.value.group))
             .try_for_each(|signals| builder.add_readiness(signals.into()))?;
         signals.rules.into_iter().try_for_each(|signal| builder.add_rules_signal(signal))?;
@@ -153,9 +163,13 @@ impl Settlement {
         let finalized_height = self.compute_next_finalized_height(timestamp_ms, schedule.get_current_version());
         let (mut rules, log_index) =
             (compute_rules(schedule, &self.genesis_parameters, height, finalized_height), self.header.log_index + 1);
-        if let Some(next_epoch) = compute_next_epoch(&state.registry, body, log_index) {
-            rules.added_fields = codec::encode(&next_epoch).into();
-        }
+        let added_fields = AddedFields {
+            next_epoch: compute_next_epoch(&state.registry, body, log_index),
+            floor_height: state.history.floor_height,
+            history_hash: state.history_hash,
+            settlement_hash: self.state().snapshot_hash,
+        };
+        rules.added_fields = added_fields.encode();
         let links = Header {
             log_index,
             log_parent_hash: self.header.compute_hash(),
@@ -219,7 +233,7 @@ impl Settlement {
     }
 
     pub(crate) fn get_lowest_anchor_height(&self) -> Height {
-        self.header.finalized.height.saturating_sub(self.parameters.max_anchor_lag)
+        self.parameters.get_lowest_anchor_height(&self.header)
     }
 
     pub(crate) fn state(&self) -> &BlockState {
@@ -270,6 +284,11 @@ impl Settlement {
         &self.state().registry
     }
 
+    /// Returns the floor and the certified snapshots at the head.
+    pub fn history(&self) -> &Arc<HistoryTable> {
+        &self.state().history
+    }
+
     /// Returns whether the head's registry may differ from its parent's.
     pub fn has_new_registry(&self) -> bool {
         self.states.iter().nth_back(1).is_none_or(|parent| parent.registry_hash != self.header.registry_hash)
@@ -305,18 +324,24 @@ impl Settlement {
         if !self.header.rules.version.has(Feature::PausedNotices) {
             return codec::encode_versioned(SNAPSHOT_VERSION_WITHOUT_HEIGHTS, self);
         }
-        codec::encode_versioned(SNAPSHOT_VERSION, &(list_input_heights(&self.states), self))
+        let input_heights = list_input_heights(&self.states);
+        if !self.header.rules.version.has(Feature::CertifiedHistory) {
+            return codec::encode_versioned(SNAPSHOT_VERSION_WITHOUT_HISTORY, &(input_heights, self));
+        }
+        codec::encode_versioned(SNAPSHOT_VERSION, &(list_histories(&self.states), (input_heights, self)))
     }
 
-    /// Decodes a snapshot that the caller trusts: its own, or one on whose hash f+1 validators agree.
+    /// Decodes a snapshot that the caller trusts: its own, or one whose hash a header or f+1 validators state.
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let (input_heights, mut settlement): (_, Self) = match bytes.first() {
-            Some(&version @ OLDEST_SNAPSHOT_VERSION..SNAPSHOT_VERSION) => {
-                (Vec::new(), codec::decode_versioned(version, bytes)?)
+        let (histories, (input_heights, mut settlement)): (_, (_, Self)) = match bytes.first() {
+            Some(&version @ OLDEST_SNAPSHOT_VERSION..=SNAPSHOT_VERSION_WITHOUT_HEIGHTS) => {
+                (Vec::new(), (Vec::new(), codec::decode_versioned(version, bytes)?))
             }
+            Some(&version @ SNAPSHOT_VERSION_WITHOUT_HISTORY) => (Vec::new(), codec::decode_versioned(version, bytes)?),
             _ => codec::decode_versioned(SNAPSHOT_VERSION, bytes)?,
         };
         restore_input_heights(&mut settlement.states, input_heights);
+        restore_histories(&mut settlement.states, histories);
         settlement.parameters = settlement.genesis_parameters.get_effective(&settlement.header);
         for state in &mut settlement.states {
             Arc::make_mut(state).update_chain_tree(&[]);

@@ -7,8 +7,8 @@ use std::io::{Error, Read, Result, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::Height;
 use interlane_primitives::varint::{read_varint, write_varint};
+use interlane_primitives::{Hash, Height, HistoryTable};
 
 use crate::inflows::{InflowKey, NetInflows};
 use crate::state::BlockState;
@@ -62,6 +62,31 @@ pub(crate) fn restore_input_heights(states: &mut VecDeque<Arc<BlockState>>, inpu
     let chains = states.iter_mut().flat_map(|state| &mut Arc::make_mut(state).chains);
     for (chain, heights) in chains.zip(input_heights) {
         Arc::make_mut(chain).input_heights = heights;
+    }
+}
+
+/// For each state, its history table if that differs from the previous one's, and its `snapshot_hash`.
+pub(crate) type Histories = Vec<(Option<Arc<HistoryTable>>, Option<Hash>)>;
+
+/// Returns what version 4 of the snapshot puts before version 3.
+pub(crate) fn list_histories(states: &VecDeque<Arc<BlockState>>) -> Histories {
+    let mut previous_hash = Hash::ZERO;
+    let list_history = |state: &Arc<BlockState>| {
+        let is_changed = state.history_hash != std::mem::replace(&mut previous_hash, state.history_hash);
+        (is_changed.then(|| state.history.clone()), state.snapshot_hash)
+    };
+    states.iter().map(list_history).collect()
+}
+
+/// Gives `states` the result of [`list_histories`].
+pub(crate) fn restore_histories(states: &mut VecDeque<Arc<BlockState>>, histories: Histories) {
+    let mut previous = Default::default();
+    for (state, (history, snapshot_hash)) in states.iter_mut().map(Arc::make_mut).zip(histories) {
+        match history {
+            Some(history) => state.replace_history(history),
+            None => (state.history, state.history_hash) = previous,
+        }
+        (state.snapshot_hash, previous) = (snapshot_hash, (state.history.clone(), state.history_hash));
     }
 }
 

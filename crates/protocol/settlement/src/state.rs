@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_merkle::{IndexTree, MountainRange};
 use interlane_primitives::{
     Amount, AssetTotals, ChainId, ChainIndex, ChainRecord, ChainSpec, Epoch, Feature, Hash, Hashable, Height,
-    NetworkId, OldEntryCounts, Registry, SlotTip, Usage,
+    HistoryTable, NetworkId, OldEntryCounts, Registry, SlotTip, Usage,
 };
 
 use crate::SettlementError;
@@ -51,9 +51,16 @@ pub(crate) struct BlockState {
     pub epoch: Epoch,
     pub slot_tip: SlotTip,
     pub registry_hash: Hash,
-    chain_indexes: Arc<BTreeMap<ChainId, ChainIndex>>,
+    pub chain_indexes: Arc<BTreeMap<ChainId, ChainIndex>>,
     #[borsh(skip)]
     pub chain_tree: IndexTree,
+    #[borsh(skip)]
+    pub history: Arc<HistoryTable>,
+    #[borsh(skip)]
+    pub history_hash: Hash,
+    /// The hash of the settlement snapshot after this block, for its children's headers. The next log entry sets it.
+    #[borsh(skip)]
+    pub snapshot_hash: Option<Hash>,
 }
 
 impl BlockState {
@@ -79,6 +86,10 @@ impl BlockState {
         self.chain_indexes = Arc::new(registry.iter_chains().map(|(index, spec)| (spec.id, index)).collect());
         self.registry_hash = registry.compute_hash();
         self.registry = Arc::new(registry);
+    }
+
+    pub fn replace_history(&mut self, history: Arc<HistoryTable>) {
+        (self.history_hash, self.history) = (history.compute_header_hash(), history);
     }
 
     /// Rehashes the chains that are not shared with `parent_chains`, and returns their indexes.

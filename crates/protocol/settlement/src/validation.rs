@@ -5,13 +5,13 @@ use std::fmt::Display;
 
 use interlane_primitives::codec::PROTOCOL_VERSION;
 use interlane_primitives::limits::{
-    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_NAME_BYTES, MAX_REGISTRY_BYTES, MAX_SAFE_INTEGER,
-    MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
+    MAX_ASSETS, MAX_BATCH_USAGE, MAX_CHAINS, MAX_FINALITY_DEPTH, MAX_GROUP_MEMBERS, MAX_NAME_BYTES, MAX_REGISTRY_BYTES,
+    MAX_SAFE_INTEGER, MAX_SUPPLY, MAX_V1_ASSETS, MAX_WINDOW_BLOCKS,
 };
 use interlane_primitives::{
-    AssetIndex, ChainIndex, ChainSpec, ConsensusParameters, Feature, FeeParameters, Genesis, LOWEST_BASE_FEE, Limits,
-    Membership, NodeId, Parameters, Registry, RulesActivation, RulesSchedule, RulesVersion, derive_asset_address,
-    get_fault_tolerance,
+    AssetIndex, ChainIndex, ChainSpec, ConsensusParameters, Feature, FeeParameters, Genesis, HistoryPolicy,
+    LOWEST_BASE_FEE, Limits, Membership, NodeId, Parameters, Registry, RulesActivation, RulesSchedule, RulesVersion,
+    derive_asset_address, get_fault_tolerance,
 };
 
 use crate::defects::list_defects;
@@ -61,9 +61,14 @@ pub fn validate_genesis(genesis: &Genesis) -> Result<(), ConfigurationError> {
         membership == Membership::default() || rules_version.has(Feature::Membership),
         "consensus parameters and key holders need rules version 4, but the genesis has version {rules_version}"
     );
+    let history = registry.rules.history.clone();
+    require!(
+        history == HistoryPolicy::default() || rules_version.has(Feature::CertifiedHistory),
+        "a history policy needs rules version 4, but the genesis has version {rules_version}"
+    );
     require!(
         registry.rules
-            == RulesSchedule { fee_changes, membership, ..RulesSchedule::from_genesis_version(rules_version) },
+            == RulesSchedule { fee_changes, membership, history, ..RulesSchedule::from_genesis_version(rules_version) },
         "the rules of a genesis must be one activation at height 0, without limits"
     );
     validate_registry(registry)?;
@@ -173,6 +178,7 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
         validate_group(registry, &format!("storage group {index}"), group)?;
     }
     validate_pending_members(registry)?;
+    validate_history_policy(&registry.rules.history)?;
     validate_unique("governors", &registry.governors)?;
     if !registry.governors.is_empty() {
         validate_count("governor_threshold", registry.governor_threshold.into(), registry.governors.len())?;
@@ -189,6 +195,24 @@ pub(crate) fn validate_registry(registry: &Registry) -> Result<(), Configuration
     registry.iter_chains().try_for_each(|(index, chain)| validate_chain(registry, index, chain))?;
     registry.rules.fee_changes.iter().try_for_each(|change| validate_fee_parameters(&change.parameters))?;
     validate_assets(registry)
+}
+
+fn validate_history_policy(policy: &HistoryPolicy) -> Result<(), ConfigurationError> {
+    let HistoryPolicy { retention_ms, snapshot_interval_ms, archivers, archive_threshold } = policy;
+    for (name, actual) in [("retention_ms", retention_ms.unwrap_or(1)), ("snapshot_interval_ms", *snapshot_interval_ms)]
+    {
+        require!((1..=MAX_SAFE_INTEGER).contains(&actual), "{name} is {actual}, expected 1 to {MAX_SAFE_INTEGER}");
+    }
+    if archivers.is_empty() {
+        require!(*archive_threshold == 0, "archive_threshold is {archive_threshold}, expected 0 without archivers");
+        return Ok(());
+    }
+    for archiver in archivers {
+        require!(archiver.to_public_key().is_some(), "archiver {archiver} is not an Ed25519 public key");
+    }
+    validate_count("the number of archivers", archivers.len(), MAX_GROUP_MEMBERS)?;
+    validate_unique("archivers", archivers)?;
+    validate_count("archive_threshold", usize::from(*archive_threshold), archivers.len())
 }
 
 /// The gas prices start at Ethereum's, and end where a transaction could no longer buy a useful amount.

@@ -16,7 +16,7 @@ use interlane_consensus::{Ancestry, Application, Config, Log};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
     Block, Body, ChainId, ConsensusParameters, ForcedBatch, Hashable, Header, Item, NetworkId, NodeId, NodeKey,
-    ValidatorEpoch, codec,
+    ValidatorEpoch,
 };
 use interlane_runtime::Runtime;
 use interlane_runtime::simulation::Simulation;
@@ -83,7 +83,8 @@ impl Application for PaddedBlocks {
             if let Some((validators, parameters)) = self.planned_epochs.lock().get(number as usize).cloned() {
                 let first_log_index = header.log_index + 1;
                 let next = ValidatorEpoch { number: number + 1, first_log_index, validators, parameters };
-                header.rules.added_fields = codec::encode(&next).into();
+                header.rules.added_fields =
+                    interlane_primitives::AddedFields { next_epoch: Some(next), ..Default::default() }.encode();
             }
             Some(create_block(header, self.padding_bytes.load(Ordering::Relaxed)))
         })

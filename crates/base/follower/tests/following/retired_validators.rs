@@ -33,7 +33,8 @@ fn any_node_leads_to_the_new_validators_and_retired_keys_cannot_move_them() {
         let (network, successor) = (TestNetwork::new(1), NodeKey::from_secret([100; 32]).id());
         let next = ValidatorEpoch { number: 1, first_log_index: 10, validators: vec![successor], ..Default::default() };
         let mut header = Header { log_index: 9, ..Header::default() };
-        header.rules.added_fields = codec::encode(&next).into();
+        header.rules.added_fields =
+            interlane_primitives::AddedFields { next_epoch: Some(next), ..Default::default() }.encode();
         let handover = Handover { certificate: certify_header(&network, &header), header };
         let proofs = [prove_address(&network, 1, successor, "new:1"), prove_address(&network, 2, successor, "false:1")];
 

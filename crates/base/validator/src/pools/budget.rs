@@ -62,7 +62,8 @@ impl WorkBudget {
         let attestation_work: usize = body.attestations.iter().map(|value| compute_attestation_work(value)).sum();
         let report_works = body.commitments.iter().map(|report| compute_report_work(report, report.releases().len()));
         let report_work = report_works.clone().sum::<usize>() - report_works.max().unwrap_or(0);
-        slot_work.saturating_sub(MAX_SLOT_WORK) <= self.remaining_work
+        body.signals.history.len() < 2 * super::history::BLOCK_SIGNAL_TARGET
+            && slot_work.saturating_sub(MAX_SLOT_WORK) <= self.remaining_work
             && attestation_work.saturating_sub(max_threshold * MAX_ATTESTATION_WORK) + report_work
                 <= self.remaining_work
     }

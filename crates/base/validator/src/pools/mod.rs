@@ -7,6 +7,7 @@ mod attestations;
 mod budget;
 mod control;
 mod forced;
+mod history;
 mod issuance;
 mod posted_ranges;
 mod slots;
@@ -18,6 +19,7 @@ pub(crate) use attestations::AttestationPool;
 use budget::WorkBudget;
 pub(crate) use control::ControlPool;
 pub(crate) use forced::{ForcedPool, LedgerTransaction};
+pub(crate) use history::HistoryPool;
 use interlane_primitives::{NodeKey, Parameters, SignatureVerifier};
 use interlane_runtime::Instant;
 use interlane_settlement::{SettlementError, Transition};
@@ -34,6 +36,7 @@ pub(crate) struct Pools {
     pub forced: Mutex<ForcedPool>,
     pub attestations: Mutex<AttestationPool>,
     pub control: Mutex<ControlPool>,
+    pub history: Mutex<HistoryPool>,
     /// That of an empty block. Slots and commitments each get one.
     pub budget: WorkBudget,
 }
@@ -45,6 +48,7 @@ impl Pools {
             forced: Mutex::default(),
             attestations: Mutex::default(),
             control: Mutex::new(ControlPool::new(parameters)),
+            history: Mutex::default(),
             budget: WorkBudget::new(parameters),
         }
     }
@@ -70,6 +74,7 @@ impl Pools {
         builder.force_idle_chains();
         self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, self.budget);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
+        self.history.lock().fill_block(&mut builder, settlement, verifier);
         self.control.lock().add_handovers(&mut builder, settlement, verifier, now);
         // A full block has no room for the signal, which then waits for this validator's next proposal.
         let _ = builder.signal_support(key);
@@ -82,6 +87,8 @@ impl Pools {
         self.forced.lock().remove_finalized(blocks, head);
         self.forced.lock().issuance.record_finalized(state.header.height, &state.registry);
         self.control.lock().remove_finalized(&state.registry, &head.settlement);
+        let lowest_height = head.settlement.parameters().get_lowest_anchor_height(head.settlement.header());
+        self.history.lock().remove_expired(lowest_height);
         let mut attestations = self.attestations.lock();
         for update in blocks.iter().flat_map(|block| block.chains.iter()) {
             attestations.remove_finalized(update.chain.proof.index, &update.chain.record.commitment);

@@ -237,7 +237,11 @@ fn forced_rejoin_refuses_a_survivors_snapshot_that_another_peer_contradicts() {
         let shared = false_height.clone();
         cluster.validators[&3].1.intercept_responses::<ListSettlementSnapshots>(Direction::Outgoing, move |_, _| {
             let height = *shared.lock();
-            Some(vec![SnapshotInfo { height, log_index: height, hash: SnapshotInfo::hash_state(b"false") }])
+            Some(vec![SnapshotInfo {
+                height,
+                log_index: height,
+                hash: interlane_primitives::hash_settlement_snapshot(b"false"),
+            }])
         });
         simulation.sleep(Duration::from_secs(60)).await;
         // No correct peer has reached this height.
@@ -257,7 +261,7 @@ fn altered_snapshot_that_only_one_peer_lists_is_refused() {
         let mut state = snapshot.state.to_vec();
         *state.last_mut().unwrap() = 1;
         interlane_settlement::Settlement::decode_snapshot(&state).unwrap();
-        let hash = SnapshotInfo::hash_state(&state);
+        let hash = interlane_primitives::hash_settlement_snapshot(&state);
         snapshot.state = state.into();
         liar.divert_calls(move |_, request: GetSettlementSnapshot| {
             (request.height == height).then(|| std::future::ready(Ok(snapshot.clone())))

@@ -4,6 +4,8 @@
 //! is synced, after everything below it. A restart replays the log from the newest snapshot and writes the later
 //! blocks again, so nothing above that snapshot is ever read after a crash.
 
+mod pins;
+
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -60,6 +62,8 @@ pub(crate) struct Archive {
     archived_height: AtomicU64,
     /// No block precedes it. Searching from there skips the tombstones of the pruned ones.
     first_block_height: AtomicU64,
+    /// The newest floor whose pinned inputs and headers are stored.
+    pinned_height: AtomicU64,
 }
 
 fn create_key(prefix: u8, height: Height) -> Vec<u8> {
@@ -95,7 +99,9 @@ impl Archive {
         let segments = SegmentLog::open(runtime.open_directory("base")?, SEGMENT_SIZE_BYTES, newest)?;
         runtime.spawn(SegmentScan::new(runtime, &segments, "base", SCAN_INTERVAL).report_corrupt_segments());
         let (pruned_height, archived_height, first_block_height) = Default::default();
-        let archive = Self { store, keyspace, segments, pruned_height, archived_height, first_block_height };
+        let pinned_height = pins::read_pinned_height(&keyspace)?.into();
+        let archive =
+            Self { store, keyspace, segments, pruned_height, archived_height, first_block_height, pinned_height };
         let (Some(oldest), Some(newest)) = (archive.scan_snapshots().next(), newest) else {
             archive.commit_snapshot(WriteBatch::new(), genesis)?;
             return Ok((archive, genesis.clone()));
@@ -190,6 +196,7 @@ impl Archive {
             registry,
             snapshot: None,
             chain_tree: Default::default(),
+            history: Default::default(),
             shared_update: Default::default(),
         })
     }
@@ -220,8 +227,11 @@ impl Archive {
 
     fn commit_snapshot(&self, mut batch: WriteBatch, settlement: &Settlement) -> io::Result<()> {
         let (header, bytes) = (settlement.header(), settlement.encode_snapshot());
-        let info =
-            SnapshotInfo { height: header.height, log_index: header.log_index, hash: SnapshotInfo::hash_state(&bytes) };
+        let info = SnapshotInfo {
+            height: header.height,
+            log_index: header.log_index,
+            hash: interlane_primitives::hash_settlement_snapshot(&bytes),
+        };
         let index: SnapshotIndex = (info, self.append_record(&bytes)?);
         self.segments.sync()?;
         batch.insert(&self.keyspace, create_key(SNAPSHOT_PREFIX, header.height), encode_value(&index));
