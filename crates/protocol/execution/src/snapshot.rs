@@ -7,7 +7,7 @@ use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use interlane_channel::{Channel, Channels};
-use interlane_merkle::StateTrie;
+use interlane_merkle::{MountainRange, StateTrie};
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{Amount, AssetIndex, AssetTotals, Bytes, ChainIndex, Hash, Hashable, codec};
 use revm::primitives::eip170::MAX_CODE_SIZE;
@@ -155,6 +155,29 @@ impl Checkpoint {
 /// Returns the length of the release log in the result of [`ChainState::encode_checkpoint`].
 pub fn read_release_count(checkpoint: &[u8]) -> Result<u64, DecodeError> {
     Ok(Checkpoint::decode(checkpoint)?.releases.map_or(0, |releases| releases.log.leaf_count()))
+}
+
+/// What a checkpoint tells without a state.
+pub struct CheckpointSummary {
+    pub header: BlockHeader,
+    /// The [`Commitment::flow_hash`](interlane_primitives::Commitment::flow_hash) of its block.
+    pub flow_hash: Hash,
+    /// Empty under rules version 1.
+    pub release_log: MountainRange,
+}
+
+/// Decodes an untrusted result of [`ChainState::encode_checkpoint`]. Only the newest version is accepted, so a block has
+/// one encoding.
+pub fn summarize_checkpoint(checkpoint: &[u8]) -> Result<CheckpointSummary, DecodeError> {
+    let Checkpoint { header, old_totals, releases } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
+    let flows = Flows { old_totals, releases };
+    let flow_hash = flows.compute_hash();
+    Ok(CheckpointSummary { header, flow_hash, release_log: flows.releases.map(|releases| releases.log).unwrap_or_default() })
+}
+
+/// Returns the hash of the code that the trie entry names, if it names one.
+pub fn find_code_hash((key, value): &(Hash, Hash)) -> Option<Hash> {
+    KeyKind::CodeHash.matches(key).then_some(*value)
 }
 
 impl ChainState {

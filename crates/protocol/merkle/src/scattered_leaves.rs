@@ -39,6 +39,24 @@ pub fn compute_proved_head(leaf_count: u64, leaves: &[(u64, Hash)], proof: &[Has
     Ok(QueueHead { leaf_count, root: hash_root(leaf_count, &top) })
 }
 
+/// Like [`compute_proved_head`], and also returns by position each complete subtree that the proof reveals.
+pub fn compute_proved_nodes(
+    leaf_count: u64,
+    leaves: &[(u64, Hash)],
+    proof: &[Hash],
+) -> Result<(QueueHead, BTreeMap<u64, Hash>), ProofError> {
+    let mut nodes = BTreeMap::new();
+    let top = fold_proof(leaf_count, leaves, proof, |span, hash| {
+        nodes.extend((span.end - span.start).is_power_of_two().then(|| (get_position(span), hash)));
+    })?;
+    Ok((QueueHead { leaf_count, root: hash_root(leaf_count, &top) }, nodes))
+}
+
+/// Returns how many nodes of a proof are to the right of its last leaf, which has `index`. Only they depend on `leaf_count`.
+pub fn count_trailing_nodes(leaf_count: u64, index: u64) -> Result<usize, ProofError> {
+    Ok(prove_leaves(leaf_count, &[index], |_| Some(Hash::ZERO))?.len() - index.count_ones() as usize)
+}
+
 /// Derives the proof of `kept_indexes`, which must be among those of `leaves`, from the `proof` of `leaves`.
 pub fn narrow_leaf_proof(
     leaf_count: u64,

@@ -8,7 +8,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use interlane_merkle::{Fork, StateTrie, UnstoredChanges, normalize_changes};
 use interlane_primitives::Hash;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 
 use crate::encoding::Entry;
 use crate::log::LogPosition;
@@ -28,11 +28,14 @@ pub struct Checkpoint {
     pub trie: StateTrie,
     /// Records to insert or overwrite. The state's others remain.
     pub records: Vec<(Bytes, Bytes)>,
+    /// The caller's ascending name for the version. The changes between numbered versions are kept for
+    /// [`StateExport::read_changes`](crate::StateExport::read_changes), and a version without a number discards them.
+    pub number: Option<u64>,
 }
 
 impl Checkpoint {
     pub fn new(id: StateId, trie: StateTrie, records: Vec<(Bytes, Bytes)>) -> Self {
-        Self { id, trie, records }
+        Self { id, trie, records, number: None }
     }
 }
 
@@ -73,9 +76,9 @@ impl StateStore {
             return Err(error);
         }
         writer.log.record_end();
-        for (Checkpoint { id, trie, records }, prepared) in checkpoints.into_iter().zip(prepared) {
+        for (Checkpoint { id, trie, records, .. }, prepared, changes) in izip!(checkpoints, prepared, changes) {
             self.store_records(id, &records, prepared.is_new_generation);
-            writer.apply_checkpoint(id, &trie, prepared, position);
+            writer.apply_checkpoint(id, &trie, prepared, &changes, position);
         }
         self.update_sizes(writer);
         Ok(())
@@ -96,7 +99,7 @@ impl Writer {
     /// Computes the version that the log's record at `position` creates, and its part of that record.
     fn prepare_checkpoint(
         &self,
-        Checkpoint { id, trie, records }: &Checkpoint,
+        Checkpoint { id, trie, records, number }: &Checkpoint,
         position: LogPosition,
     ) -> io::Result<(PreparedCheckpoint, StateChanges)> {
         let refuse = |cause| io::Error::new(io::ErrorKind::InvalidInput, format!("the trie for state {id} {cause}"));
@@ -146,9 +149,10 @@ impl Writer {
         } else {
             StoredVersion::new(&self.files, generation, snapshot, false)
         };
+        let previous_number = self.states.get(id).filter(|_| !is_new_generation).and_then(|state| state.change_log.number);
         Ok((
             PreparedCheckpoint { base, forks, last_keys, head, is_new_generation },
-            StateChanges { generation, root, records, has_all_records: is_new_generation, shards },
+            StateChanges { generation, root, previous_number, number: *number, records, has_all_records: is_new_generation, shards },
         ))
     }
 
@@ -164,16 +168,17 @@ impl Writer {
         manifest.map_or(Ok(()), |manifest| self.write_manifest(manifest))
     }
 
-    fn apply_checkpoint(&mut self, id: StateId, trie: &StateTrie, prepared: PreparedCheckpoint, position: LogPosition) {
+    fn apply_checkpoint(&mut self, id: StateId, trie: &StateTrie, prepared: PreparedCheckpoint, changes: &StateChanges, position: LogPosition) {
         let PreparedCheckpoint { base, forks, last_keys, head, is_new_generation } = prepared;
         if is_new_generation {
             base.is_uncommitted.store(false, Relaxed);
-            let earlier_versions = Default::default();
-            self.states
-                .insert(id, State { head: base, root: trie.root(), records_position: position, earlier_versions });
+            let (earlier_versions, change_log) = Default::default();
+            self.remove_state(id);
+            self.states.insert(id, State { head: base, root: trie.root(), records_position: position, earlier_versions, change_log });
         }
         let state = self.states.get_mut(&id).expect("the state exists or was inserted");
         state.root = trie.root();
+        state.change_log.record_commit(changes, position);
         trie.mark_stored(head.clone());
         if Arc::ptr_eq(&state.head, &head) {
             return;

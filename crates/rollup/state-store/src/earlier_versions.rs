@@ -8,9 +8,8 @@ use std::sync::{Arc, Weak};
 
 use interlane_merkle::{StoredEntries, compare_state_keys};
 use interlane_primitives::Hash;
-use itertools::{EitherOrBoth, Itertools};
 
-use crate::encoding::Entry;
+use crate::encoding::{Entry, compute_changes};
 use crate::snapshot::StoredVersion;
 
 /// For how many commits the changed keys are kept. The difference from an older version needs a read of both.
@@ -90,14 +89,7 @@ fn compare_versions(source: &StoredVersion, target: &StoredVersion) -> io::Resul
             continue;
         }
         let (source_entries, target_entries) = (shard.read_all_entries()?, target_shard.read_all_entries()?);
-        let pairs = source_entries
-            .iter()
-            .merge_join_by(prefix.select_entries(&target_entries), |left, right| compare_state_keys(&left.0, &right.0));
-        changes.extend(pairs.filter_map(|pair| match pair {
-            EitherOrBoth::Left((key, _)) => Some((*key, Hash::ZERO)),
-            EitherOrBoth::Right(entry) => Some(*entry),
-            EitherOrBoth::Both(old_entry, entry) => (old_entry != entry).then_some(*entry),
-        }));
+        changes.extend(compute_changes(&source_entries, prefix.select_entries(&target_entries)));
     }
     Ok(changes)
 }

@@ -1,17 +1,20 @@
-//! The bytes of sorted entries, in buckets, runs and the log.
+//! The bytes of sorted entries, in buckets, runs, the log and snapshots.
 //!
 //! An entry is its key, the length of its value without leading zeros, and those bytes. A zero value deletes the key.
 
 use interlane_merkle::compare_state_keys;
 use interlane_primitives::Hash;
+use itertools::{EitherOrBoth, Itertools};
 
 /// A key and its value.
 pub type Entry = (Hash, Hash);
 
 /// The key and the length of the value.
 const HEADER_BYTES: usize = size_of::<Hash>() + 1;
+pub const MIN_ENTRY_BYTES: usize = HEADER_BYTES;
 pub const MAX_ENTRY_BYTES: usize = HEADER_BYTES + size_of::<Hash>();
 
+/// Appends the encoding of `entries` to `bytes`.
 pub fn encode_entries(entries: &[Entry], bytes: &mut Vec<u8>) {
     for (key, value) in entries {
         let halves = value.0.as_chunks().0;
@@ -38,6 +41,42 @@ fn decode_value(encoded: &[u8]) -> Hash {
         MASKS.as_flattened()[encoded.len() - HEADER_BYTES..].first_chunk().expect("a value has 32 bytes");
     let tail: &[u8; 32] = encoded.last_chunk().expect("an entry has its key");
     Hash::new(std::array::from_fn(|index| tail[index] & mask[index]))
+}
+
+pub fn iter_entries(bytes: &[u8]) -> impl Iterator<Item = Entry> {
+    iter_encoded(bytes).map(|(key, encoded)| (*key, decode_value(encoded)))
+}
+
+/// Decodes untrusted `bytes`, unless an entry is malformed or the keys do not strictly ascend.
+pub fn decode_entries(bytes: &[u8]) -> Option<Vec<Entry>> {
+    let (mut entries, mut length) = (Vec::<Entry>::with_capacity(bytes.len() / MIN_ENTRY_BYTES), 0);
+    for (key, encoded) in iter_encoded(bytes) {
+        if encoded.len() > MAX_ENTRY_BYTES || entries.last().is_some_and(|(last, _)| compare_state_keys(last, key).is_ge()) {
+            return None;
+        }
+        entries.push((*key, decode_value(encoded)));
+        length += encoded.len();
+    }
+    (length == bytes.len()).then_some(entries)
+}
+
+/// Returns the changes that turn the sorted entries `source` into `target`.
+pub fn compute_changes(source: &[Entry], target: &[Entry]) -> Vec<Entry> {
+    let pairs = source.iter().merge_join_by(target, |left, right| compare_state_keys(&left.0, &right.0));
+    let changes = pairs.filter_map(|pair| match pair {
+        EitherOrBoth::Left((key, _)) => Some((*key, Hash::ZERO)),
+        EitherOrBoth::Right(entry) => Some(*entry),
+        EitherOrBoth::Both(old_entry, entry) => (old_entry != entry).then_some(*entry),
+    });
+    changes.collect()
+}
+
+/// Returns the sorted `entries` after the sorted `changes`, without the deleted ones.
+pub fn apply_changes(entries: &[Entry], changes: &[Entry]) -> Vec<Entry> {
+    let pairs = entries.iter().merge_join_by(changes, |left, right| compare_state_keys(&left.0, &right.0));
+    let mut merged = Vec::with_capacity(entries.len() + changes.len());
+    merged.extend(pairs.map(|pair| *pair.into_right()).filter(|(_, value)| !value.is_zero()));
+    merged
 }
 
 pub fn count_entries(bytes: &[u8]) -> usize {

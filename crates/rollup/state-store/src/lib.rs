@@ -7,6 +7,7 @@
 //! |---|---|
 //! | `*.shard` | The buckets of one key prefix of one state. Immutable |
 //! | `*.log` | For each commit, the changed entries of all states, and the new hashes of their buckets |
+//! | `*.changes` | The keys that a range of numbered versions has changed, for an export. Immutable, and dispensable |
 //! | `manifest` | The shards of each state, and the start of the log |
 //! | `log-end` | How much of the log was synced, which tells damage from an interrupted write |
 //!
@@ -18,10 +19,13 @@
 //! `journal/decisions/state-shards.md` has the alternatives and measurements.
 
 mod bucket_cache;
+mod change_file;
+mod change_log;
 mod commit;
 mod config;
 mod earlier_versions;
 mod encoding;
+mod export;
 mod files;
 mod load;
 mod log;
@@ -37,4 +41,8 @@ mod sweep;
 
 pub use commit::Checkpoint;
 pub use config::StateStoreConfig;
+pub use encoding::{Entry, MAX_ENTRY_BYTES, apply_changes, compute_changes, decode_entries, encode_entries, merge_changes};
+pub use export::StateExport;
+pub use load::StateLoader;
+pub use partition::split_into_shards;
 pub use store::{Records, StateId, StateStore, StateStoreStatistics, StoredState};

@@ -17,6 +17,9 @@ use crate::run::Run;
 pub struct StateChanges {
     pub generation: JobId,
     pub root: Hash,
+    /// The [`Checkpoint::number`](crate::Checkpoint::number) of the version before the commit, and of that after it.
+    pub previous_number: Option<u64>,
+    pub number: Option<u64>,
     pub records: Vec<(Bytes, Bytes)>,
     /// Whether `records` are all those of the state.
     pub has_all_records: bool,

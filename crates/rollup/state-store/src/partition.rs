@@ -1,7 +1,5 @@
 //! How keys divide into shards, and a shard into buckets. Both divisions depend only on the entries.
 
-use std::io;
-
 use interlane_merkle::{KeyPrefix, compare_state_keys, split_entries};
 use interlane_primitives::Hash;
 
@@ -12,29 +10,50 @@ const POSITION_BITS: usize = 31;
 /// Buckets around an interpolated index that are searched first.
 const SEARCH_RADIUS: usize = 16;
 
-/// Divides the ascending `entries`, which have `prefix`, into the largest subtrees with at most `max_entries`. The
-/// subtrees cover the prefix, so some may be empty.
-pub fn split_into_shards(
-    prefix: KeyPrefix,
-    mut entries: impl Iterator<Item = io::Result<Entry>>,
+/// Divides ascending entries into the largest subtrees with at most `max_entries`. The subtrees cover every key, so some
+/// may be empty.
+pub struct ShardSplitter {
     max_entries: usize,
-) -> impl Iterator<Item = io::Result<(KeyPrefix, Vec<Entry>)>> {
-    let (mut next_prefix, mut buffer) = (Some(prefix), Vec::<Entry>::new());
-    std::iter::from_fn(move || {
-        let mut shard_prefix = next_prefix.take()?;
-        for entry in entries.by_ref().take(max_entries + 1 - buffer.len()) {
-            match entry {
-                Ok(entry) => buffer.push(entry),
-                Err(error) => return Some(Err(error)),
-            }
+    next_prefix: Option<KeyPrefix>,
+    buffer: Vec<Entry>,
+}
+
+impl ShardSplitter {
+    pub fn new(max_entries: usize) -> Self {
+        Self { max_entries, next_prefix: Some(KeyPrefix::ROOT), buffer: Vec::new() }
+    }
+
+    #[inline]
+    pub fn push_entry(&mut self, entry: Entry) {
+        self.buffer.push(entry);
+    }
+
+    /// Returns whether no later entry can change the result of [`Self::take_shard`].
+    pub fn has_whole_shard(&self) -> bool {
+        self.buffer.len() > self.max_entries
+    }
+
+    /// Returns the next subtree, if the entries end here.
+    pub fn take_shard(&mut self) -> Option<(KeyPrefix, Vec<Entry>)> {
+        let mut prefix = self.next_prefix.take()?;
+        while self.buffer.get(self.max_entries).is_some_and(|(key, _)| prefix.contains(key)) {
+            prefix = prefix.split()[0];
         }
-        while buffer.get(max_entries).is_some_and(|(key, _)| shard_prefix.contains(key)) {
-            shard_prefix = KeyPrefix::new(shard_prefix.first_key(), shard_prefix.depth() + 1);
-        }
-        next_prefix = shard_prefix.find_successor().filter(|successor| prefix.contains(successor.first_key()));
-        let remainder = buffer.split_off(shard_prefix.select_entries(&buffer).len());
-        Some(Ok((shard_prefix, std::mem::replace(&mut buffer, remainder))))
-    })
+        self.next_prefix = prefix.find_successor();
+        let remainder = self.buffer.split_off(prefix.select_entries(&self.buffer).len());
+        Some((prefix, std::mem::replace(&mut self.buffer, remainder)))
+    }
+}
+
+/// Divides the sorted `entries`, which have `prefix`, as a [`ShardSplitter`] does.
+pub fn split_into_shards(prefix: KeyPrefix, entries: &[Entry], max_entries: usize) -> Vec<(KeyPrefix, &[Entry])> {
+    let mut first_key = *prefix.first_key();
+    let add_prefix = |(entries, depth)| {
+        let prefix = KeyPrefix::new(&first_key, depth);
+        first_key = prefix.find_successor().map_or(first_key, |successor| *successor.first_key());
+        (prefix, entries)
+    };
+    split_into_buckets(entries, prefix.depth(), max_entries).into_iter().map(add_prefix).collect()
 }
 
 /// Divides the sorted `entries` of a subtree at `depth` into the largest subtrees with at most `max_entries`, and returns

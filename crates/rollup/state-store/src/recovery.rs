@@ -11,6 +11,8 @@ use interlane_primitives::{Hash, codec};
 use interlane_runtime::Directory;
 use rayon::prelude::*;
 
+use crate::change_file::is_change_file_name;
+use crate::change_log::ChangeLog;
 use crate::files::{FileId, Files, JobId, format_shard_name, parse_shard_name};
 use crate::log::{Log, LogPosition, parse_segment_name};
 use crate::log_record::{ShardChanges, StateChanges};
@@ -36,6 +38,7 @@ struct RecoveredState {
     root: Hash,
     records: Records,
     records_position: Option<LogPosition>,
+    change_log: ChangeLog,
 }
 
 impl StateStore {
@@ -58,7 +61,7 @@ impl StateStore {
         let (mut shards, mut states, mut stored_states) = (shards.into_iter(), BTreeMap::new(), BTreeMap::new());
         for (&id, state) in &manifest.states {
             let report_damage = |cause| files.directory.report_damage(MANIFEST_NAME, format!("state {id}: {cause}"));
-            let Some(RecoveredState { root, records, records_position: Some(records_position) }) =
+            let Some(RecoveredState { root, records, records_position: Some(records_position), mut change_log }) =
                 recovered.remove(&state.generation)
             else {
                 return Err(report_damage("the log lacks its records".into()));
@@ -68,8 +71,16 @@ impl StateStore {
             if trie.root() != root {
                 return Err(report_damage(format!("wrong root: expected {root}, actual {}", trie.root())));
             }
-            states.insert(id, State { head, root, records_position, earlier_versions: Default::default() });
+            change_log.finish_replay();
+            change_log.retired_files.clear();
+            states.insert(id, State { head, root, records_position, earlier_versions: Default::default(), change_log });
             stored_states.insert(id, StoredState { trie, records });
+        }
+
+        let change_files = states.values().flat_map(|state: &State| &state.change_log.files);
+        let used_names = BTreeSet::from_iter(change_files.map(|file| file.name()));
+        for name in file_names.iter().filter(|name| is_change_file_name(name) && !used_names.contains(name.as_str())) {
+            files.directory.remove_file(name)?;
         }
 
         let mut writer = Writer {
@@ -81,6 +92,7 @@ impl StateStore {
             is_manifest_stale: false,
             cycle_bytes: 0,
             sweep_credit_bytes: 0,
+            retired_change_files: Vec::new(),
         };
         // The last record may be that of a process that was killed before its sync.
         writer.repair_files()?;
@@ -126,8 +138,10 @@ fn replay_log(
 ) -> io::Result<(Log, HashMap<JobId, RecoveredState>)> {
     let shard_indexes: HashMap<FileId, usize> =
         shards.iter().map(|shard| shard.shard.file.reference.id).zip(0..).collect();
-    let mut states: HashMap<_, _> =
-        manifest.states.values().map(|state| (state.generation, RecoveredState::default())).collect();
+    let open_state = |generation| {
+        (generation, RecoveredState { change_log: ChangeLog::open(files, file_names, generation), ..Default::default() })
+    };
+    let mut states: HashMap<_, _> = manifest.states.values().map(|state| open_state(state.generation)).collect();
     files.next_job_id.store(manifest.next_job_id, Relaxed);
     let log = Log::replay(files, file_names, manifest.log_start, manifest.log_end, |records| {
         let decode =
@@ -140,6 +154,7 @@ fn replay_log(
                 files.next_job_id.fetch_max(changes.generation + 1, Relaxed);
                 let Some(state) = states.get_mut(&changes.generation) else { continue };
                 state.root = changes.root;
+                state.change_log.replay_commit(&changes, position);
                 state.records.extend(changes.records);
                 state.records_position = changes.has_all_records.then_some(position).or(state.records_position);
                 for changes in changes.shards {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use itertools::{EitherOrBoth, Itertools};
 
-use crate::encoding::{Entry, count_entries, encode_entries, merge_changes};
+use crate::encoding::{Entry, count_entries, encode_entries, iter_entries, merge_changes};
 
 /// A run is merged with the next newer one unless it is this many times as large.
 const MIN_SIZE_RATIO: usize = 4;
@@ -29,6 +29,11 @@ impl Run {
 
     pub fn bucket_indexes(&self) -> &[u32] {
         &self.bucket_indexes
+    }
+
+    /// Iterates over all changes, in key order.
+    pub fn iter_entries(&self) -> impl Iterator<Item = Entry> {
+        iter_entries(&self.bytes)
     }
 
     /// Returns the encoded changes of a bucket.

@@ -10,6 +10,8 @@ use interlane_merkle::{NodeCache, StateTrie};
 use interlane_primitives::{Hash, codec};
 use parking_lot::{Mutex, RwLock};
 
+use crate::change_file::ChangeFile;
+use crate::change_log::ChangeLog;
 use crate::earlier_versions::EarlierVersions;
 use crate::files::Files;
 use crate::log::{Log, LogPosition};
@@ -47,6 +49,8 @@ pub struct StateStoreStatistics {
     pub shard_count: u64,
     pub shard_bytes: u64,
     pub log_bytes: u64,
+    /// Files of the changes that are kept for exports.
+    pub change_bytes: u64,
     /// Buckets that were read for a trie.
     pub read_count: u64,
     pub written_bytes: u64,
@@ -86,6 +90,8 @@ pub(crate) struct Writer {
     pub swept_position: LogPosition,
     /// Bytes of shards that the sweep may rewrite.
     pub sweep_credit_bytes: u64,
+    /// They are deleted once no export reads them.
+    pub retired_change_files: Vec<Arc<ChangeFile>>,
 }
 
 pub(crate) struct State {
@@ -94,6 +100,7 @@ pub(crate) struct State {
     /// The last record of the log that has all records of this state.
     pub records_position: LogPosition,
     pub earlier_versions: EarlierVersions,
+    pub change_log: ChangeLog,
 }
 
 impl StateStore {
@@ -104,7 +111,7 @@ impl StateStore {
         if manifest.states.remove(&id).is_some() {
             writer.repair_files()?;
             writer.write_manifest(manifest)?;
-            writer.states.remove(&id);
+            writer.remove_state(id);
             self.records.write().remove(&id);
             self.update_sizes(writer);
         }
@@ -147,6 +154,8 @@ impl StateStore {
         let log_bytes = writer.log.get_end() - writer.log.get_start();
         let mut sizes = StateStoreStatistics { index_bytes: record_bytes, log_bytes, ..Default::default() };
         for state in writer.states.values() {
+            sizes.buffer_bytes += state.change_log.count_memory_bytes();
+            sizes.change_bytes += state.change_log.files.iter().map(|file| file.get_length()).sum::<u64>();
             for shard in &state.head.get_snapshot().shards {
                 sizes.buffer_bytes += shard.runs.iter().map(|run| run.count_memory_bytes() as u64).sum::<u64>();
                 sizes.index_bytes += shard.file.count_memory_bytes() as u64;
@@ -168,6 +177,13 @@ impl Writer {
             self.is_manifest_stale = false;
         }
         self.log.repair_tail()
+    }
+
+    pub fn remove_state(&mut self, id: StateId) {
+        if let Some(State { mut change_log, .. }) = self.states.remove(&id) {
+            change_log.clear();
+            self.retired_change_files.append(&mut change_log.retired_files);
+        }
     }
 
     pub fn append_changes(&mut self, changes: &[StateChanges]) -> io::Result<()> {

@@ -42,6 +42,7 @@ impl StateStore {
             writer.rewrite_shards(due_shards.drain(..MAX_REWRITE_COUNT.min(due_shards.len())))?;
         }
         self.log_old_records(writer)?;
+        writer.flush_old_changes()?;
         let log_start = writer.find_needed_segment();
         if log_start > writer.manifest.log_start {
             writer.write_manifest(Manifest { log_start, ..writer.manifest.clone() })?;
@@ -58,6 +59,8 @@ impl StateStore {
         let changes = Vec::from_iter(writer.states.iter().map(|(id, state)| StateChanges {
             generation: state.head.generation,
             root: state.root,
+            previous_number: state.change_log.number,
+            number: state.change_log.number,
             records: Vec::from_iter(self.records.read()[id].clone()),
             has_all_records: true,
             shards: Vec::new(),
@@ -125,7 +128,8 @@ impl Writer {
     fn find_needed_segment(&self) -> u64 {
         let find_position = |state: &State| {
             let snapshot = state.head.get_snapshot();
-            snapshot.shards.iter().filter_map(|shard| shard.oldest_change).fold(state.records_position, u64::min)
+            let positions = snapshot.shards.iter().filter_map(|shard| shard.oldest_change);
+            positions.chain(state.change_log.get_oldest_position()).fold(state.records_position, u64::min)
         };
         self.log.find_segment(self.states.values().map(find_position).min().unwrap_or(self.log.get_end()))
     }
@@ -135,6 +139,7 @@ impl Writer {
             return Ok(());
         }
         self.log.delete_segments_below(self.manifest.log_start)?;
+        self.delete_retired_change_files()?;
         self.files.delete_unused_files()
     }
 }
@@ -143,13 +148,9 @@ impl Writer {
 fn rewrite_shard(files: &Arc<Files>, shard: &Shard, job: JobId) -> io::Result<Vec<Arc<Shard>>> {
     let (prefix, entries, max_entries) = (shard.file.prefix, shard.read_all_entries()?, files.config.max_shard_entries);
     let mut ids = iter_file_ids(job);
-    let mut create_shard = |prefix, entries: &[_]| {
+    let create_shard = |(prefix, entries)| {
         let id = ids.next().expect("a shard's changes are far below the entries of a job's files");
         Ok(Arc::new(Shard::new(ShardFile::create(files, id, prefix, entries)?.0)))
     };
-    if entries.len() <= max_entries {
-        return Ok(vec![create_shard(prefix, &entries)?]);
-    }
-    let parts = split_into_shards(prefix, entries.into_iter().map(Ok), max_entries);
-    parts.map(|part| part.and_then(|(prefix, entries)| create_shard(prefix, &entries))).collect()
+    split_into_shards(prefix, &entries, max_entries).into_iter().map(create_shard).collect()
 }

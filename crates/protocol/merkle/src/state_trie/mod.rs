@@ -38,7 +38,7 @@ use self::arena::{Arena, Extent};
 pub use self::builder::TrieBuilder;
 pub use self::entries::StateEntries;
 use self::eviction::Evictor;
-pub use self::hashing::hash_subtrees;
+pub use self::hashing::{hash_branch as hash_state_branch, hash_subtrees};
 use self::lineage::Lineage;
 pub use self::lineage::{Fork, UnstoredChanges};
 pub use self::node::split_entries;

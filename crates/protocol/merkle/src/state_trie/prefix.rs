@@ -52,6 +52,13 @@ impl KeyPrefix {
         Self { first_key, depth: self.depth + BRANCH_BITS as u16 }
     }
 
+    /// Returns the two halves of a prefix that is shorter than a key.
+    pub fn split(&self) -> [Self; 2] {
+        let mut middle_key = self.first_key;
+        middle_key[self.depth() / 8] |= 0x80 >> (self.depth() % 8);
+        [self.first_key, middle_key].map(|first_key| Self { first_key, depth: self.depth + 1 })
+    }
+
     /// Returns the shortest prefix that starts after this one's last key, if there is such a key.
     pub fn find_successor(&self) -> Option<Self> {
         let bit = (0..self.depth()).rev().find(|&bit| !get_bit(&self.first_key, bit))?;
