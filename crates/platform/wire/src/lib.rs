@@ -1,7 +1,7 @@
 //! Requests and subscriptions that nodes exchange, in one module for each role that answers them.
 //!
 //! Method ids are grouped by role: 1xx base validators, 2xx storage nodes, 3xx sequencers, 4xx rollup nodes,
-//! 5xx read replicas.
+//! 5xx read replicas, 6xx any node with snapshots.
 
 pub mod base;
 pub mod compression;
@@ -9,6 +9,7 @@ pub mod log;
 pub mod replica;
 pub mod rollup;
 pub mod sequencer;
+pub mod snapshot;
 pub mod storage;
 mod undecoded;
 

@@ -58,16 +58,15 @@ impl ChangeLog {
         Self { files: opened, ..Self::default() }
     }
 
-    /// Adds the commit that the write-ahead log has at `position`, unless a file already has its changes.
+    /// Adds the commit that the write-ahead log has at `position`.
     pub fn record_commit(&mut self, changes: &StateChanges, position: LogPosition) {
-        let is_stored = changes.number.is_some_and(|number| self.get_end().is_some_and(|end| number <= end));
         self.number = changes.number;
         let Some((start, end)) = changes.previous_number.zip(changes.number).filter(|(start, end)| start <= end) else {
             return self.clear();
         };
         if start == end && !changes.shards.is_empty() {
             self.clear();
-        } else if start < end && !is_stored {
+        } else if start < end {
             if self.get_end().is_some_and(|own_end| own_end != start) {
                 self.clear();
             }

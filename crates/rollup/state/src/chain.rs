@@ -29,7 +29,7 @@ pub struct ChainStore {
     pub(crate) node: Arc<NodeStore>,
     pub(crate) index: ChainIndex,
     pub(crate) spec: ChainSpec,
-    origin: ChainOrigin,
+    pub(crate) origin: ChainOrigin,
     load_allocation: AllocationLoader,
     /// Shared by concurrent scans and loads.
     genesis_entries: Mutex<Weak<GenesisEntries>>,
@@ -211,7 +211,7 @@ impl ChainStore {
     }
 }
 
-fn check_root(number: u64, expected: Option<Hash>, trie: &StateTrie) -> Result<(), StorageError> {
+pub(crate) fn check_root(number: u64, expected: Option<Hash>, trie: &StateTrie) -> Result<(), StorageError> {
     match expected.filter(|&expected| expected != trie.root()) {
         Some(expected) => Err(StorageError::WrongRoot { number, expected, actual: trie.root() }),
         None => Ok(()),

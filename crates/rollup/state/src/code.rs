@@ -76,7 +76,7 @@ impl CodeTable {
         Box::new(rows.map(|row| row.map(|(key, code)| (key.slice(size_of::<ChainIndex>()..), code))))
     }
 
-    fn read_code(&self, index: ChainIndex, hash: &Hash) -> Option<Bytes> {
+    pub fn read_code(&self, index: ChainIndex, hash: &Hash) -> Option<Bytes> {
         let deployed = self.deployed.lock().get(&(index, *hash)).cloned();
         deployed.or_else(|| {
             self.keyspace.get(build_row_key(index, &build_code_key(hash))).unwrap_or_else(|error| {

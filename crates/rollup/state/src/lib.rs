@@ -17,6 +17,7 @@ mod head;
 mod migration;
 mod node;
 mod scan;
+mod transfer;
 
 pub use chain::{AllocationLoader, ChainStore};
 pub use error::StorageError;
