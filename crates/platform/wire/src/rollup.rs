@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, IndexSubtree, QueueId,
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree, QueueId,
 };
 
 use crate::Refusal;
@@ -17,6 +17,8 @@ crate::define_methods! {
     403: SubscribeSnapshot => Bytes,
     404: GetOlderEntries => Option<Bytes>,
     405: GetOlderBlocks => Bytes,
+    406: GetHistoryStatus => HistoryStatus,
+    407: GetBlockSummaries => Vec<BlockSummary>,
     420: GetOutcomes => ChannelOutcomes,
     421: GetOutcomeProof => Bytes,
 }
@@ -88,6 +90,42 @@ pub struct GetOlderBlocks {
     pub min_timestamp_ms: u64,
     /// One block can exceed a response, so the answer is one part of the page. A part of under 16 MiB is the last.
     pub part_index: u8,
+}
+
+/// Call, from registered nodes only: whether the node has the history of `chain` that a caller with `retention_ms` keeps.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHistoryStatus {
+    pub chain: ChainId,
+    pub retention_ms: u64,
+}
+
+/// The response to [`GetHistoryStatus`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryStatus {
+    /// It has all of it that a replay could restore.
+    Complete,
+    /// Its own retention is shorter.
+    Pruned,
+    /// It is still restoring what its snapshot skipped.
+    Backfilling,
+}
+
+/// Call, from registered nodes only: up to `count` of the retained blocks of `chain` below the number `end`, newest first.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetBlockSummaries {
+    pub chain: ChainId,
+    pub end: u64,
+    pub count: u32,
+    pub includes_details: bool,
+}
+
+/// What the hash of a block may not cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    /// The state root, and the base block that accepted it.
+    pub commitment: Option<(Hash, Height)>,
+    /// The hash of the receipts' details, if it was requested.
+    pub details: Option<Hash>,
 }
 
 /// Call: what `destination` has done with the messages of `source`, as of the finalized `header` or a later one.

@@ -1,9 +1,11 @@
 //! Blocks and receipts: what execution reports.
 
+use std::io;
 use std::sync::Arc;
 
 use alloy_primitives::Log;
 use borsh::{BorshDeserialize, BorshSerialize};
+use interlane_merkle::compute_list_root;
 use interlane_primitives::{
     Address, AssetIndex, BlockRef, Bytes, ChainId, DrainTime, Hash, Hashable, InputCursor, LOWEST_BASE_FEE, Message,
     MessageId, Return, ReturnReason, hash_value, implement_extended_borsh, prefetch_memory,
@@ -28,7 +30,7 @@ pub struct BlockHeader {
     pub input_hash: Hash,
     /// How many assets the anchor's header counts. 0 in block 0.
     pub asset_count: u16,
-    /// The list root over [`Receipt::compute_leaf`].
+    /// The list root over [`list_receipt_leaves`].
     pub receipts_root: Hash,
     pub receipt_count: u32,
     pub gas_used: u64,
@@ -133,8 +135,7 @@ pub struct Receipt {
     pub is_success: bool,
     pub gas_used: u64,
     pub logs: Vec<Log>,
-    /// The start of a failed call's output. A halt, such as running out of gas, is given as an `Error(string)`. It is
-    /// not hashed.
+    /// The start of a failed call's output. A halt, such as running out of gas, is given as an `Error(string)`.
     pub revert_data: Bytes,
     /// The messages that were queued, in the order of their `MessageQueued` logs.
     pub sent_messages: Vec<IdentifiedMessage>,
@@ -189,4 +190,38 @@ pub fn compute_issuance_hash(asset: AssetIndex) -> Hash {
 pub fn compute_receipt_leaf(hash: Hash, is_success: bool, gas_used: u64, logs: &[Log]) -> Hash {
     let logs: Vec<_> = logs.iter().map(|log| (&log.address, log.topics(), &log.data.data[..])).collect();
     hash_value("receipt", &(hash, is_success, gas_used, logs))
+}
+
+/// The fields of a block's receipts that their own leaves omit. A transaction's hash covers its bytes.
+struct ReceiptDetails<'a>(&'a [Receipt]);
+
+impl BorshSerialize for ReceiptDetails<'_> {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        for receipt in self.0 {
+            match &receipt.origin {
+                Origin::Transaction(transaction) => (0_u8, transaction.sender).serialize(writer),
+                Origin::Message { message, return_reason, .. } => (1_u8, message, return_reason).serialize(writer),
+                Origin::Return { destination, index, entry } => (2_u8, destination, index, entry).serialize(writer),
+                Origin::Issuance(asset) => (3_u8, asset).serialize(writer),
+            }?;
+            (&receipt.revert_data[..], receipt.sent_messages.len() as u32).serialize(writer)?;
+            receipt.sent_messages.iter().try_for_each(|sent| (sent.id, &sent.message).serialize(writer))?;
+        }
+        Ok(())
+    }
+}
+
+/// Returns the hash of every field of `receipts` that [`Receipt::compute_leaf`] omits.
+pub fn compute_details_leaf(receipts: &[Receipt]) -> Hash {
+    hash_value("receipt-details", &ReceiptDetails(receipts))
+}
+
+/// Returns the leaf of each of `receipts`, followed by [`compute_details_leaf`] if `header` commits to that. It does so
+/// from rules version 4 on, unless the block has no receipts.
+pub fn list_receipt_leaves(header: &BlockHeader, receipts: &[Receipt]) -> Vec<Hash> {
+    let mut leaves = Vec::from_iter(receipts.iter().map(Receipt::compute_leaf).chain([compute_details_leaf(receipts)]));
+    if compute_list_root(&leaves) != header.receipts_root {
+        leaves.pop();
+    }
+    leaves
 }

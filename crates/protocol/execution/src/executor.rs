@@ -226,6 +226,9 @@ impl<'a> BlockExecutor<'a> {
 
     fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
         self.hash_new_receipts();
+        if !self.receipts.is_empty() && self.machine.gateway().registry.rules_version.has(Feature::ReceiptDetails) {
+            self.receipt_leaves.push(crate::compute_details_leaf(&self.receipts));
+        }
         let receipts_root = compute_list_root(&self.receipt_leaves);
         let load_gas = self.load_gas + self.machine.gateway().computation.get_gas();
         self.machine.advance_forwarding_price(self.parent.header().drain_time(), load_gas, self.forwarded_gas);

@@ -7,7 +7,7 @@ use interlane_merkle::{
 };
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, Hash, Hashable};
 
-use crate::{BlockHeader, Receipt, compute_receipt_leaf, decode_balance, derive_balance_key};
+use crate::{BlockHeader, Receipt, compute_receipt_leaf, decode_balance, derive_balance_key, list_receipt_leaves};
 
 /// Returns the balance that `proof` establishes under `state_root`.
 pub fn verify_balance(
@@ -42,8 +42,7 @@ impl ReceiptProof {
         index: usize,
         descendants: Vec<BlockHeader>,
     ) -> Result<Self, ProofError> {
-        let leaves: Vec<Hash> = receipts.iter().map(Receipt::compute_leaf).collect();
-        let list_proof = prove_list_element(&leaves, index)?;
+        let list_proof = prove_list_element(&list_receipt_leaves(&header, receipts), index)?;
         let &Receipt { hash, is_success, gas_used, ref logs, .. } = &receipts[index];
         let logs = logs.iter().map(|log| (log.address, log.topics().to_vec(), log.data.data.0.clone())).collect();
         Ok(Self { hash, is_success, gas_used, logs, list_proof, header, descendants })

@@ -105,7 +105,6 @@ fn evict_idle_states(node: &Arc<Node>) {
             handle.tracker().update_progress(|progress| progress.replace_idle_state(evicted));
         }
     }
-    node.context.states.evict_backfill_starts();
 }
 
 /// Returns the last value of each key in `changes`, sorted by key.

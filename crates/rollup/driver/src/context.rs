@@ -6,12 +6,12 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_history::StateHistory;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainIndex, ChainSpec, NodeId, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Height, NodeId, Parameters, Registry};
 use interlane_rollup_state::{ChainStore, NodeStore};
 use interlane_runtime::Runtime;
 use interlane_wire::sequencer::SequencerUpdate;
 use rand::seq::SliceRandom;
-use tokio::sync::{Notify, Semaphore, broadcast, watch};
+use tokio::sync::{Notify, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
 use crate::checkpoints::Checkpoints;
@@ -20,8 +20,6 @@ use crate::{Config, StorageError};
 
 /// A replica that is further behind subscribes again, and fetches the batches that it has missed.
 const MAX_UNRELAYED_UPDATES: usize = 128;
-/// Each holds a page from every verifier.
-const MAX_BLOCK_COPIES: usize = 4;
 
 /// It holds no chain and no service, so it gives a service no access to another one.
 pub(crate) struct NodeContext {
@@ -37,8 +35,6 @@ pub(crate) struct NodeContext {
     pub checkpoints: Checkpoints,
     /// What the sequencers announce, for the replicas that follow this node.
     pub sequencer_updates: broadcast::Sender<(NodeId, Arc<SequencerUpdate>)>,
-    /// Held while one page of older blocks is copied.
-    pub copy_permits: Semaphore,
     registry: watch::Sender<Arc<Registry>>,
 }
 
@@ -56,7 +52,6 @@ impl NodeContext {
             states: Arc::new(NodeStore::open(runtime, config.state_memory_bytes)?),
             checkpoints: Checkpoints::default(),
             sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
-            copy_permits: Semaphore::new(MAX_BLOCK_COPIES),
             registry: watch::Sender::new(Arc::new(config.genesis.registry.clone())),
             config,
         })
@@ -79,6 +74,16 @@ impl NodeContext {
     /// Publishes the finalized `registry`, which the hosted chains must already match.
     pub fn publish_registry(&self, registry: Arc<Registry>) {
         self.registry.send_replace(registry);
+    }
+
+    /// Returns the retention of the node's history, which is the highest value if it keeps everything.
+    pub fn get_retention_ms(&self) -> u64 {
+        self.config.retention.and_then(|retention| retention.as_millis().try_into().ok()).unwrap_or(u64::MAX)
+    }
+
+    /// Returns the finalized height above which ready validators and storage nodes hold everything.
+    pub fn get_floor_height(&self) -> Height {
+        self.base.get_finalized().header.get_floor_height()
     }
 
     /// Returns whether the node is a read replica.

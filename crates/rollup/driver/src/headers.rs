@@ -50,11 +50,21 @@ impl FinalizedHeaders {
         let find_known =
             || self.headers.read().range(height..).next().map(|(&height, &(hash, _))| BlockRef { height, hash });
         let known = wait_until(&self.inserted, find_known).await;
-        if known.height > height {
-            let fetched = self.client.fetch_headers(known, known.height - height + 1).await?;
-            let entries = fetched.into_iter().map(|header| (header.height, (header.compute_hash(), Arc::new(header))));
-            self.headers.write().extend(entries);
+        if known.height > height { self.load_ancestors(known, height).await } else { Ok(()) }
+    }
+
+    /// Like [`Self::load_header`], for a finalized input with `anchor`. That input can be far below the window.
+    pub async fn load_cited_header(&self, height: Height, anchor: BlockRef) -> Result<(), FetchError> {
+        match (height..self.get_newest_height()).contains(&anchor.height) {
+            true => self.load_ancestors(anchor, height).await,
+            false => self.load_header(height).await,
         }
+    }
+
+    async fn load_ancestors(&self, trusted: BlockRef, first_height: Height) -> Result<(), FetchError> {
+        let fetched = self.client.fetch_headers(trusted, trusted.height - first_height + 1).await?;
+        let entries = fetched.into_iter().map(|header| (header.height, (header.compute_hash(), Arc::new(header))));
+        self.headers.write().extend(entries);
         Ok(())
     }
 }

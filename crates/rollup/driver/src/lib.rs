@@ -28,6 +28,7 @@ mod deliveries;
 mod handle;
 mod headers;
 mod inputs;
+mod legacy_snapshot;
 mod maintenance;
 mod memory_limit;
 mod mempool_source;

@@ -55,6 +55,7 @@ fn clear_gauges(id: ChainId) {
     }
     for name in [
         "interlane_rollup_ready",
+        "interlane_rollup_backfill_pending",
         "interlane_rollup_base_fee",
         "interlane_rollup_gas_backlog_seconds",
         "interlane_rollup_finalized_block_number",
@@ -68,6 +69,8 @@ fn clear_gauges(id: ChainId) {
 fn record_gauges(handle: &ChainHandle) {
     let labels = [("chain", handle.id().to_string())];
     gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.tracker().check_operational().is_ok()));
+    let is_backfill_pending = handle.get_history().is_ok_and(ChainHistory::is_backfill_pending);
+    gauge!("interlane_rollup_backfill_pending", &labels).set(u8::from(is_backfill_pending));
     handle.pool().record_gauges();
     let progress = handle.tracker().read_progress();
     let input_number = progress.inputs().get_confirmed_tip().number;
@@ -129,7 +132,6 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         let before_ms = clock.update_cutoff_ms(timestamp_ms, node.context.runtime.now());
         let pruner = node.clone();
         let prune_all = move || -> Result<(), StorageError> {
-            pruner.context.states.remove_backfill_starts()?;
             pruner.history.prune_blocks(before_ms)?;
             let interval_ms = (retention / CONSUMPTION_SAMPLE_COUNT).as_millis() as u64;
             let old_counts = pruner.history.sample_resolved_counts(&counts, timestamp_ms, interval_ms, before_ms)?;

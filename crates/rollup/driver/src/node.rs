@@ -124,6 +124,7 @@ impl Node {
             chain: tracker.clone(),
             pool: pool.clone(),
             batches: batches.clone(),
+            proofs: proofs.clone(),
             snapshots: snapshots.clone(),
             reports: self.reports.clone(),
             history: self.history.clone(),

@@ -29,7 +29,7 @@ const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     crate::remote_outcomes::register_handler(node);
-    crate::snapshot::serve_older_history(node);
+    crate::chain::register_backfill_handlers(node);
     let server = node.clone();
     node.context
         .network

@@ -136,6 +136,11 @@ pub(crate) fn decode_receipts(record: &[u8], chain: ChainId) -> Result<Vec<Recei
     decompress_value::<Vec<StoredReceipt>>(record)?.into_iter().map(|stored| stored.into_receipt(chain)).collect()
 }
 
+/// Returns the size that the untrusted `record` claims to have once it is decompressed.
+pub(crate) fn read_decoded_size(record: &[u8]) -> u64 {
+    lz4_flex::block::uncompressed_size(record).map_or(0, |(size, _)| size as u64)
+}
+
 /// Returns roughly the bytes of memory that `receipts` occupy.
 pub(crate) fn estimate_memory_bytes(receipts: &[Receipt]) -> u64 {
     const OBJECT_BYTES: usize = 256;

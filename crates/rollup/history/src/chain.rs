@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::io;
 use std::ops::RangeInclusive;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,6 +13,7 @@ use interlane_primitives::{ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{RecordLocation, WriteBatch};
 use parking_lot::{MutexGuard, RwLock};
 
+use crate::backfill::build_backfill_key;
 use crate::block_codec::{decode_receipts, estimate_memory_bytes};
 use crate::error::{HistoryError, Result};
 use crate::hashed_receipts::HashedReceipts;
@@ -122,6 +123,8 @@ pub(crate) struct ChainData {
     pub outbox: Outbox,
     /// Incremented before and after each insertion of skipped blocks.
     pub backfill_sequence: AtomicU64,
+    /// Whether the store has the row of [`Metadata::PendingBackfill`].
+    pub is_backfill_pending: AtomicBool,
 }
 
 /// The history of one chain. Reads can block on the disk, and never hold a lock while they do.
@@ -136,6 +139,7 @@ impl ChainHistory {
             blocks: RwLock::new(Blocks { range, unsynced: VecDeque::new(), appended_transaction_count: 0 }),
             outbox: Outbox::open(storage.network_id, storage.tables.clone(), header.chain)?,
             backfill_sequence: AtomicU64::new(0),
+            is_backfill_pending: storage.tables.metadata.get(build_backfill_key(header.chain))?.is_some().into(),
             storage,
         })))
     }
@@ -220,8 +224,9 @@ impl ChainHistory {
             batch.insert(&storage.tables.headers, build_block_key(header.chain, header.number), encode_value(&row));
             range.write(&storage.tables, header.chain, &mut batch);
             receipts.write(&storage.tables, header.chain, header.number, &mut batch);
-            batch.insert(&storage.tables.metadata, self.build_pending_replay_key(), encode_value(&()));
+            batch.insert(&storage.tables.metadata, build_backfill_key(header.chain), encode_value(&()));
             self.0.outbox.import(queues, release_nodes, header.timestamp_ms, batch)?;
+            self.0.is_backfill_pending.store(true, Ordering::SeqCst);
             self.0.blocks.write().range = range;
         }
         Ok(storage.tables.store.sync()?)
@@ -241,7 +246,7 @@ impl ChainHistory {
         self.read_block(number, true)
     }
 
-    fn read_block(&self, number: u64, should_cache: bool) -> Result<Option<Arc<ChainBlock>>> {
+    pub(crate) fn read_block(&self, number: u64, should_cache: bool) -> Result<Option<Arc<ChainBlock>>> {
         let (storage, cache_key) = (&self.0.storage, (self.chain_id(), number));
         if let Some(block) = storage.block_cache.get(&cache_key) {
             return Ok(Some(block));
@@ -271,7 +276,7 @@ impl ChainHistory {
             Err(HistoryError::BlockPruned { .. }) => {
                 HashedReceipts::read(&self.0.storage.tables, self.chain_id(), number)?
             }
-            result => result?.map(|block| HashedReceipts::new(&block.receipts)),
+            result => result?.map(|block| HashedReceipts::new(&block.header, &block.receipts)),
         };
         receipts.ok_or_else(|| self.describe_pruned_block(number))
     }

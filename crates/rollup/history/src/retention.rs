@@ -8,7 +8,7 @@ use interlane_primitives::{ChainId, QueueId, codec};
 use interlane_runtime::WriteBatch;
 
 use crate::block_codec::decode_receipts;
-use crate::chain::{BlockRange, read_record_location};
+use crate::chain::{BlockRange, HeaderRow};
 use crate::error::Result;
 use crate::tables::{Metadata, Tables, build_block_key, decode_value, encode_value, read_value};
 use crate::{HashedReceipts, History};
@@ -133,10 +133,12 @@ impl History {
             let (chain, mut batch) = (newest.chain, WriteBatch::new());
             let mut range = BlockRange::read(tables, chain)?;
             // The chain need not be open: it may be loading, or be assigned to this node again later.
-            let location = read_record_location(tables, chain, range.latest)?;
-            if let Some(location) = location.filter(|location| location.segment == segment) {
+            let row: Option<HeaderRow> = read_value(&tables.headers, build_block_key(chain, range.latest))?;
+            if let Some((stored, Some(location))) = row
+                && location.segment == segment
+            {
                 let receipts = decode_receipts(&self.storage.log.read(location)?, chain)?;
-                HashedReceipts::new(&receipts).write(tables, chain, range.latest, &mut batch);
+                HashedReceipts::new(&stored.header, &receipts).write(tables, chain, range.latest, &mut batch);
             }
             // Starting at the previous boundary skips its tombstones. Rows below it remain only from before a snapshot.
             let first_number = if newest.number < range.earliest { 0 } else { range.earliest - 1 };

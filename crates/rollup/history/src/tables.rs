@@ -26,8 +26,8 @@ pub(crate) enum Metadata {
     EarlierRanges = 10,
     /// The newest proof of a chain's queue heads.
     OutboxProof,
-    /// Present from a chain's import of a snapshot until no replay can restore more of what that has skipped.
-    PendingReplay,
+    /// Present from a chain's import of a snapshot until its backfill has ended.
+    PendingBackfill,
 }
 
 impl Metadata {

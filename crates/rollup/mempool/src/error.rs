@@ -19,8 +19,6 @@ pub enum NotReady {
     CatchingUp { chain: ChainId, expected: u64, actual: u64 },
     #[error("chain {chain} is behind its inputs: expected executed block {expected}, actual {actual}")]
     ExecutionBehind { chain: ChainId, expected: u64, actual: u64 },
-    #[error("chain {chain} is copying older blocks and outbox entries from its other nodes")]
-    CopyingEntries { chain: ChainId },
     #[error("chain {chain} is halted: {reason}")]
     Halted { chain: ChainId, reason: String },
 }

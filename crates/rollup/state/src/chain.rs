@@ -135,35 +135,6 @@ impl ChainStore {
         Ok(head.to_block(state))
     }
 
-    /// Loads a copy of `block`, which can then be advanced and stored apart from it.
-    pub fn load_copy(&self, block: &FinalizedBlock) -> Result<FinalizedBlock, StorageError> {
-        let (source, head) = (block.state.compute_trie(), block.to_head());
-        let trie = self.node.engine.load_state(source.iter_from(Hash::ZERO))?;
-        check_root(head.block_number, Some(source.root()), &trie)?;
-        let channels = block.state.channels().iter_channels().map(|(index, channel)| (index, channel.clone()));
-        Ok(head.to_block(self.origin.restore_state(trie, channels.collect(), &head.checkpoint)?))
-    }
-
-    /// Durably copies the chain's state, which a snapshot is about to replace, as the start of its backfill. The caller
-    /// excludes checkpoints.
-    pub fn save_backfill_start(&self) -> Result<(), StorageError> {
-        let (slot, block) = (StateSlot::BackfillStart(self.index), self.read_state()?);
-        match block.state.header().number {
-            0 => Ok(self.node.remove_state(slot)?),
-            _ => Ok(self.node.replace_state(slot, &self.load_copy(&block)?)?),
-        }
-    }
-
-    /// Returns the state of [`Self::save_backfill_start`], without I/O. The caller excludes that method.
-    pub fn read_backfill_start(&self) -> Result<Option<FinalizedBlock>, StorageError> {
-        self.read_slot(StateSlot::BackfillStart(self.index))
-    }
-
-    /// Deletes the state of [`Self::save_backfill_start`], if there is one.
-    pub fn remove_backfill_start(&self) -> io::Result<()> {
-        self.node.remove_state(StateSlot::BackfillStart(self.index))
-    }
-
     /// Derives the entries of the allocation file, unless another caller still holds them.
     pub(crate) fn list_genesis_entries(&self) -> Result<Arc<GenesisEntries>, StorageError> {
         if let Some(entries) = self.genesis_entries.lock().upgrade() {

@@ -21,7 +21,7 @@ const KEYSPACE_NAME: &str = "rollup-state";
 /// Those releases rebuilt it at each start.
 pub(crate) const SCRATCH_DIRECTORY: &str = "scratch";
 const HEAD_VERSION: u8 = 2;
-/// Added to a chain's index in the keys of the state from which its backfill starts.
+/// Added to a chain's index in the keys of a second, older state, which only shortened a replay and is not migrated.
 const BACKFILL_INDEX_OFFSET: u16 = 1 << 15;
 
 /// The keyspace of earlier releases, while it exists.
@@ -43,14 +43,6 @@ impl LegacyState {
     }
 }
 
-fn find_key_prefix(slot: StateSlot) -> Option<[u8; 2]> {
-    match slot {
-        StateSlot::Current(index) => Some(index.0.to_be_bytes()),
-        StateSlot::BackfillStart(index) => Some((index.0 + BACKFILL_INDEX_OFFSET).to_be_bytes()),
-        StateSlot::Replay => None,
-    }
-}
-
 impl LegacyStates {
     pub fn open(store: Store) -> io::Result<Self> {
         let keyspace =
@@ -58,8 +50,8 @@ impl LegacyStates {
         Ok(Self { store, keyspace: Mutex::new(keyspace) })
     }
 
-    pub fn find_state(&self, slot: StateSlot) -> Result<Option<LegacyState>, StorageError> {
-        let Some((keyspace, prefix)) = self.get_keyspace().zip(find_key_prefix(slot)) else { return Ok(None) };
+    pub fn find_state(&self, index: ChainIndex) -> Result<Option<LegacyState>, StorageError> {
+        let (Some(keyspace), prefix) = (self.get_keyspace(), index.0.to_be_bytes()) else { return Ok(None) };
         let Some(head) = keyspace.get(prefix)? else { return Ok(None) };
         Ok(Some(LegacyState { head: codec::decode_versioned(HEAD_VERSION, &head)?, keyspace, prefix }))
     }
@@ -100,27 +92,23 @@ impl NodeStore {
 }
 
 impl ChainStore {
-    /// Converts the chain's states if they are in the format of an earlier release.
+    /// Converts the chain's state if it is in the format of an earlier release.
     ///
     /// One that is malformed, or is not the one that `history` records for its block, is reported as damage.
     pub fn migrate_states(&self, history: &ChainHistory) -> Result<(), StorageError> {
-        let current = StateSlot::Current(self.index);
-        // The current state comes last, because it marks the chain as migrated.
-        for slot in [StateSlot::BackfillStart(self.index), current] {
-            if !self.node.contains_state(current) && !self.node.contains_state(slot) {
-                self.migrate_slot(slot, history).map_err(|error| self.report_if_damage(STORE_DIRECTORY, error))?;
-            }
+        if self.has_state() {
+            return Ok(());
         }
-        Ok(())
+        self.convert_legacy_state(history).map_err(|error| self.report_if_damage(STORE_DIRECTORY, error))
     }
 
-    fn migrate_slot(&self, slot: StateSlot, history: &ChainHistory) -> Result<(), StorageError> {
-        let Some(legacy) = self.node.legacy.find_state(slot)? else { return Ok(()) };
+    fn convert_legacy_state(&self, history: &ChainHistory) -> Result<(), StorageError> {
+        let Some(legacy) = self.node.legacy.find_state(self.index)? else { return Ok(()) };
         let (chain, number) = (self.spec.id, legacy.head.block_number);
         info!(%chain, number, "migrating a stored state");
         let expected_root = self.find_expected_root(history, number)?;
         let block = self.load_entries(&legacy.head, || legacy.scan_entries(), expected_root)?;
-        self.node.create_state(slot, &block)?;
+        self.create_state(&block)?;
         info!(%chain, number, "migrated a stored state");
         Ok(())
     }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::ops::Range;
 use std::sync::Arc;
 
 use interlane_execution::StateChanges;
@@ -31,20 +30,15 @@ const CODE_CACHE_DIVISOR: usize = 16;
 pub(crate) enum StateSlot {
     /// The last checkpoint of a chain.
     Current(ChainIndex),
-    /// The state that a snapshot has replaced, up to which the chain's history is complete.
-    BackfillStart(ChainIndex),
     /// The state of the process's one replay of older blocks. A start discards it.
     Replay,
 }
 
 impl StateSlot {
-    const BACKFILL_IDS: Range<StateId> = 1 << 16..2 << 16;
-
     fn to_id(self) -> StateId {
         match self {
             Self::Current(index) => index.0.into(),
-            Self::BackfillStart(index) => Self::BACKFILL_IDS.start + StateId::from(index.0),
-            Self::Replay => Self::BACKFILL_IDS.end,
+            Self::Replay => 2 << 16,
         }
     }
 }
@@ -125,22 +119,6 @@ impl NodeStore {
     /// Deletes what [`Self::write_replay_state`] has stored.
     pub fn remove_replay_state(&self) -> io::Result<()> {
         self.remove_state(StateSlot::Replay)
-    }
-
-    /// Once the history is pruned, it is no longer complete up to any backfill's start.
-    pub fn remove_backfill_starts(&self) -> io::Result<()> {
-        let indexes =
-            Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, _)| ChainIndex(id as u16)));
-        indexes.into_iter().try_for_each(|index| self.remove_state(StateSlot::BackfillStart(index)))
-    }
-
-    /// Frees the cached nodes of the backfills' starts, which no block changes. The caller excludes commits to them.
-    pub fn evict_backfill_starts(&self) {
-        let starts =
-            Vec::from_iter(self.tries.lock().range(StateSlot::BACKFILL_IDS).map(|(&id, trie)| (id, trie.clone())));
-        for (id, evicted) in starts.iter().filter_map(|(id, trie)| Some((*id, trie.evict_nodes()?))) {
-            self.tries.lock().entry(id).and_modify(|trie| *trie = evicted);
-        }
     }
 
     /// Returns the memory that the budget limits. It does not block.

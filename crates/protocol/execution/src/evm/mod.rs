@@ -7,6 +7,7 @@ mod database;
 mod forwarding_price;
 mod gateway;
 mod gateway_state;
+mod halt_reason;
 mod handler;
 mod interpreter;
 mod message_fee;
@@ -47,6 +48,7 @@ use crate::executor::BlockItem;
 use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
+use self::halt_reason::describe_halt_reason;
 use crate::{
     BlockHeader, ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, Receipt, StateChanges,
     compute_issuance_hash,
@@ -81,7 +83,7 @@ impl CallOutcome {
         let Self { is_success, gas_used, logs, output, halt_reason, sent_messages, .. } = self;
         let revert_data = match halt_reason {
             _ if is_success => Bytes::new(),
-            Some(reason) => Revert { reason: reason.to_string() }.abi_encode().into(),
+            Some(reason) => Revert { reason: describe_halt_reason(&reason).to_owned() }.abi_encode().into(),
             None => Bytes::copy_from_slice(&output[..output.len().min(MAX_REVERT_DATA_BYTES)]),
         };
         Receipt { hash, origin, is_success, gas_used, logs, revert_data, sent_messages }

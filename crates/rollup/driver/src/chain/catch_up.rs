@@ -15,7 +15,6 @@ use super::sync::{
 };
 use super::{ChainDriver, Halt, Progress, Recovery};
 use crate::batches::BatchError;
-use crate::snapshot::SnapshotImport;
 
 /// See [`crate::Config::max_replay_duration`].
 const OPERATOR_REPLAY_FACTOR: u32 = 8;
@@ -66,21 +65,17 @@ impl ChainDriver {
                 }
                 SyncAction::RetryReplay => {
                     self.node.runtime.sleep(RECOVERY_RETRY_DELAY).await;
-                    // The resume height of an idle or added rollup can be pruned although none of its later inputs is.
-                    // The replay detects a missing input, so the unproved height is safe.
-                    let earliest =
-                        self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height)).await;
-                    let min_height = earliest.map_or(0, |height| height.saturating_add(1));
+                    let min_height = self.fetch_retained_height().await.saturating_add(1);
                     self.run_replay(min_height, false, peer_timeout, &recovery).await?
                 }
-                SyncAction::LoadSnapshot { accepts_unproved: false }
+                SyncAction::LoadSnapshot { is_replay_impossible: false }
                     if !matches!(state, SyncState::ReplayFailed(FailureCause::MissingData, _))
-                        && self.must_replay().await =>
+                        && self.must_replay() =>
                 {
                     SyncOutcome::SnapshotUnavailable
                 }
-                SyncAction::LoadSnapshot { accepts_unproved } => {
-                    self.replace_by_snapshot(accepts_unproved, state, &recovery).await?
+                SyncAction::LoadSnapshot { is_replay_impossible } => {
+                    self.replace_by_snapshot(is_replay_impossible, state, &recovery).await?
                 }
             };
             state = state.apply_outcome(outcome, self.node.runtime.now());
@@ -176,29 +171,38 @@ impl ChainDriver {
         }
     }
 
-    /// Returns whether the node keeps all of its history, while validators or storage nodes could prune what a snapshot would skip
-    /// before a backfill reaches it.
-    async fn must_replay(&self) -> bool {
-        let has_history = self.chain.read_progress().get_finalized_number() > 0;
-        if self.node.config.retention.is_some() || !has_history {
-            return false;
+    /// Returns a height from which the validators have every base block. The resume height of an idle, stopped or added
+    /// rollup can be below it although none of its later inputs is pruned.
+    async fn fetch_retained_height(&self) -> Height {
+        match self.node.get_floor_height() {
+            // The replay detects a missing input, so the unproved height is safe.
+            0 => self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height)).await.unwrap_or(0),
+            floor_height => floor_height,
         }
-        let (is_unpruned, may_lack_inputs) =
-            tokio::join!(biased; self.node.base_client.is_unpruned(), self.snapshots.may_lack_old_inputs());
-        !is_unpruned || may_lack_inputs
+    }
+
+    /// Returns whether the node keeps all of its history, while the floor could pass what a snapshot would skip before a
+    /// backfill reaches it. Without a floor or a governed retention, nothing more is pruned.
+    fn must_replay(&self) -> bool {
+        let has_history = self.chain.read_progress().get_finalized_number() > 0;
+        let may_prune = self.node.get_floor_height() > 0 || self.node.get_registry().rules.history.retention_ms.is_some();
+        has_history && may_prune && self.node.config.retention.is_none()
     }
 
     async fn replace_by_snapshot(
         &self,
-        accepts_unproved: bool,
-        sync_state: SyncState,
+        is_replay_impossible: bool,
+        state: SyncState,
         recovery: &Recovery,
     ) -> Result<SyncOutcome, Halt> {
         let _permit = self.limits.recovery_permits.acquire().await;
-        let number = self.chain.read_progress().get_finalized_number();
-        let (peer_timeout, is_last_resort) = (sync_state.get_peer_timeout(), sync_state.has_failed_repeatedly());
-        let import = SnapshotImport { number, is_last_resort, accepts_unproved, peer_timeout, recovery };
-        let is_loaded = self.snapshots.load_snapshot(&import).await?;
+        // Executed blocks are given up only if no replay can confirm them.
+        let above_number = match state.has_failed_repeatedly() {
+            true => self.chain.read_progress().get_finalized_number(),
+            false => self.chain.read_progress().get_tip_number(),
+        };
+        let is_last_resort = is_replay_impossible && state.has_failed_repeatedly();
+        let is_loaded = self.import_snapshot(above_number, is_last_resort, state.get_peer_timeout(), recovery).await?;
         Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable })
     }
 

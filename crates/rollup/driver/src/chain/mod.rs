@@ -1,19 +1,20 @@
 //! One hosted chain and the task that drives it.
 //!
 //! The task loads a finalized state (`recovery`), and then runs the actions that `sync` selects (`catch_up`): live
-//! `execution`, a `replay` of older inputs, or the import of a snapshot. `finalization` runs beside the first two, and
-//! `commitments` beside all, so a verifier attests to its blocks however far behind it is.
+//! `execution`, a `replay` of older inputs, or the `import` of a snapshot. `finalization` runs beside the first two, and
+//! `commitments` beside all, so a verifier attests to its blocks however far behind it is. A `backfill` later restores the
+//! history that a snapshot has skipped.
 
 mod backfill;
 mod catch_up;
 mod commitments;
 mod execution;
 mod finalization;
+mod import;
 mod job;
 mod progress;
 mod recovery;
 mod replay;
-mod retained_history;
 mod sync;
 mod tracker;
 
@@ -28,6 +29,7 @@ pub(crate) use interlane_rollup_state::FinalizedBlock;
 use tokio::sync::Notify;
 use tracing::error;
 
+pub(crate) use self::backfill::register_backfill_handlers;
 pub(crate) use self::progress::{BaseRecord, PendingBlock, Progress};
 pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
@@ -35,6 +37,7 @@ use crate::StorageError;
 use crate::attestation::ReportQueue;
 use crate::batches::BatchService;
 use crate::context::NodeContext;
+use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
 
 /// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
@@ -62,6 +65,7 @@ pub(crate) struct DriverDependencies {
     pub chain: Arc<ChainTracker>,
     pub pool: Arc<ChainPool>,
     pub batches: Arc<BatchService>,
+    pub proofs: Arc<ProofService>,
     pub snapshots: Arc<SnapshotService>,
     pub reports: Arc<ReportQueue>,
     pub history: Arc<History>,
@@ -74,6 +78,7 @@ pub(crate) struct ChainDriver {
     chain: Arc<ChainTracker>,
     pool: Arc<ChainPool>,
     batches: Arc<BatchService>,
+    proofs: Arc<ProofService>,
     snapshots: Arc<SnapshotService>,
     reports: Arc<ReportQueue>,
     history: Arc<History>,
@@ -83,8 +88,8 @@ pub(crate) struct ChainDriver {
 
 impl ChainDriver {
     pub fn new(dependencies: DriverDependencies) -> Self {
-        let DriverDependencies { node, chain, pool, batches, snapshots, reports, history, limits } = dependencies;
-        Self { node, chain, pool, batches, snapshots, reports, history, limits, removal: Notify::new() }
+        let DriverDependencies { node, chain, pool, batches, proofs, snapshots, reports, history, limits } = dependencies;
+        Self { node, chain, pool, batches, proofs, snapshots, reports, history, limits, removal: Notify::new() }
     }
 
     /// Ends [`Self::run_chain`].
@@ -95,15 +100,7 @@ impl ChainDriver {
 
     pub async fn run_chain(self: Arc<Self>) {
         let _admission = self.node.runtime.spawn(self.pool.clone().run_admission()).abort_on_drop();
-        let copy = (!self.node.is_replica()).then(|| self.snapshots.clone().restore_missing_history());
-        let _copy = copy.map(|copy| self.node.runtime.spawn(copy).abort_on_drop());
-        // With retention the first batches are pruned.
-        let backfill = self.node.config.retention.is_none().then(|| self.clone().backfill_history());
-        let _backfill = backfill.map(|backfill| self.node.runtime.spawn(backfill).abort_on_drop());
-        // Storage nodes hold no snapshots of the ledger.
-        let restoration = (!self.node.is_replica() && self.chain.index() != ChainIndex::LEDGER)
-            .then(|| self.node.runtime.spawn(self.clone().restore_retained_history()));
-        let _restoration = restoration.map(|task| task.abort_on_drop());
+        let _backfill = self.node.runtime.spawn(self.clone().backfill_history()).abort_on_drop();
         let reason = tokio::select! {
             biased;
             () = self.removal.notified() => "the registry no longer assigns it to this node".to_owned(),

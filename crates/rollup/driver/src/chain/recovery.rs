@@ -26,12 +26,16 @@ const MAX_BACKGROUND_DURATION: Duration = Duration::from_secs(20);
 const MAX_LOADING_CHAINS: usize = 4;
 /// Chains that replay old blocks or fetch a snapshot at one time.
 const MAX_RECOVERING_CHAINS: usize = 16;
+/// Pages of older blocks that are copied at one time.
+const MAX_BLOCK_COPIES: usize = 4;
 
 /// Bounds the recovery work of all chains of a process.
 pub(crate) struct RecoveryLimits {
     load_permits: Semaphore,
     pub(super) recovery_permits: Semaphore,
-    pub(super) backfill_lock: tokio::sync::Mutex<()>,
+    pub(super) copy_permits: Semaphore,
+    /// Held by the one backfill that replays, and so uses the store's slot for a second state.
+    pub(super) backfill_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Default for RecoveryLimits {
@@ -39,6 +43,7 @@ impl Default for RecoveryLimits {
         Self {
             load_permits: Semaphore::new(MAX_LOADING_CHAINS),
             recovery_permits: Semaphore::new(MAX_RECOVERING_CHAINS),
+            copy_permits: Semaphore::new(MAX_BLOCK_COPIES),
             backfill_lock: Default::default(),
         }
     }

@@ -63,9 +63,9 @@ pub(super) enum SyncAction {
     },
     /// Pauses, then replays from a height that the validators still have.
     RetryReplay,
-    /// With `accepts_unproved`, a snapshot may omit outbox entries whose consumption only a threshold of verifiers confirm.
+    /// With `is_replay_impossible`, the snapshots of earlier releases count even if too few verifiers have left one.
     LoadSnapshot {
-        accepts_unproved: bool,
+        is_replay_impossible: bool,
     },
 }
 
@@ -87,12 +87,12 @@ pub(super) fn select_sync_action(state: SyncState, position: SyncPosition, now: 
         SyncState::Behind | SyncState::ReplayFinished => SyncAction::Replay { checks_speed: true },
         SyncState::SnapshotTried => SyncAction::Replay { checks_speed: false },
         SyncState::ReplayTooSlow if position.is_past_commitment => SyncAction::Replay { checks_speed: true },
-        SyncState::ReplayTooSlow => SyncAction::LoadSnapshot { accepts_unproved: false },
+        SyncState::ReplayTooSlow => SyncAction::LoadSnapshot { is_replay_impossible: false },
         SyncState::ReplayFailed(..) if position.is_past_commitment && is_in_window => SyncAction::ExecuteLive,
         SyncState::ReplayFailed(..) if position.is_past_commitment => SyncAction::RetryReplay,
         SyncState::ReplayFailed(cause, failures) => {
             let is_lost = cause == FailureCause::MissingData || now > failures.first_at + MISSING_BATCH_TIMEOUT;
-            SyncAction::LoadSnapshot { accepts_unproved: is_lost && !is_in_window }
+            SyncAction::LoadSnapshot { is_replay_impossible: is_lost && !is_in_window }
         }
         SyncState::SourcesExhausted(_) => SyncAction::RetryReplay,
     }
@@ -140,8 +140,8 @@ mod tests {
 
     const CHECKED_REPLAY: SyncAction = SyncAction::Replay { checks_speed: true };
     const FULL_REPLAY: SyncAction = SyncAction::Replay { checks_speed: false };
-    const PROVED_SNAPSHOT: SyncAction = SyncAction::LoadSnapshot { accepts_unproved: false };
-    const ANY_SNAPSHOT: SyncAction = SyncAction::LoadSnapshot { accepts_unproved: true };
+    const OPTIONAL_SNAPSHOT: SyncAction = SyncAction::LoadSnapshot { is_replay_impossible: false };
+    const REQUIRED_SNAPSHOT: SyncAction = SyncAction::LoadSnapshot { is_replay_impossible: true };
 
     fn create_instant(seconds: u64) -> Instant {
         Instant::default() + Duration::from_secs(seconds)
@@ -157,15 +157,15 @@ mod tests {
         // The columns are: in the window, outside it, and the same two past the newest commitment.
         let table = [
             (SyncState::Behind, [CHECKED_REPLAY; 4]),
-            (SyncState::ReplayTooSlow, [PROVED_SNAPSHOT, PROVED_SNAPSHOT, CHECKED_REPLAY, CHECKED_REPLAY]),
+            (SyncState::ReplayTooSlow, [OPTIONAL_SNAPSHOT, OPTIONAL_SNAPSHOT, CHECKED_REPLAY, CHECKED_REPLAY]),
             (SyncState::SnapshotTried, [FULL_REPLAY; 4]),
             (SyncState::ReplayFinished, [ExecuteLive, CHECKED_REPLAY, ExecuteLive, CHECKED_REPLAY]),
-            (SyncState::ReplayFailed(MissingData, recent), [PROVED_SNAPSHOT, ANY_SNAPSHOT, ExecuteLive, RetryReplay]),
+            (SyncState::ReplayFailed(MissingData, recent), [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay]),
             (
                 SyncState::ReplayFailed(UnreachableBatch, recent),
-                [PROVED_SNAPSHOT, PROVED_SNAPSHOT, ExecuteLive, RetryReplay],
+                [OPTIONAL_SNAPSHOT, OPTIONAL_SNAPSHOT, ExecuteLive, RetryReplay],
             ),
-            (SyncState::ReplayFailed(UnreachableBatch, old), [PROVED_SNAPSHOT, ANY_SNAPSHOT, ExecuteLive, RetryReplay]),
+            (SyncState::ReplayFailed(UnreachableBatch, old), [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay]),
             (SyncState::SourcesExhausted(recent), [ExecuteLive, RetryReplay, ExecuteLive, RetryReplay]),
         ];
         for (state, expected) in table {

@@ -30,8 +30,6 @@ pub(crate) struct ChainTracker {
     progress_changed: Notify,
     commitment_changed: Notify,
     cpu_share: CpuShare,
-    /// The history's import count when each peer was last asked for the history that this node lacks.
-    copied_import_count: Mutex<Option<u64>>,
 }
 
 impl ChainTracker {
@@ -49,7 +47,6 @@ impl ChainTracker {
             progress_changed: Notify::new(),
             commitment_changed: Notify::new(),
             cpu_share: CpuShare::default(),
-            copied_import_count: Mutex::default(),
         }
     }
 
@@ -172,18 +169,7 @@ impl ChainTracker {
     /// Like [`Self::check_ready`], and checks that the node could take over the work of a failed peer.
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
-        let history = self.get_history()?;
-        let has_asked_peers = *self.copied_import_count.lock() == Some(history.get_import_count());
-        if !has_asked_peers && !self.node.is_replica() && !history.is_complete() {
-            return Err(NotReady::CopyingEntries { chain: self.id });
-        }
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
-    }
-
-    /// Records that each peer has been asked for what the history lacked after `import_count` snapshots, or with `None`
-    /// that a copy is running.
-    pub fn record_history_copy(&self, import_count: Option<u64>) {
-        *self.copied_import_count.lock() = import_count;
     }
 
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {

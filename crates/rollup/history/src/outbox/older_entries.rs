@@ -1,4 +1,4 @@
-//! Copies, from a peer, the resolved entries that a snapshot skipped. On a pruned network, no replay restores them.
+//! Copies, from a peer, the resolved entries that a snapshot skipped.
 //!
 //! A page ends where the retained entries start, so the node's own peaks at that index authenticate it.
 

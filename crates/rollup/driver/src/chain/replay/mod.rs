@@ -3,27 +3,28 @@
 //! The unit of work is a span of consecutive blocks: one request fetches its batches, and one job recovers their
 //! senders. The feed is read only a few spans and one input window ahead, so a long replay takes bounded memory.
 
+mod reader;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
-use interlane_follower::{BaseFeed, FeedError, FetchError};
-use interlane_primitives::{Commitment, Hash, Height, InputCursor};
+use interlane_follower::{FeedError, FetchError};
+use interlane_network::NetworkError;
+use interlane_primitives::{Commitment, Hash, Height};
 use interlane_runtime::Task;
-use interlane_wire::base::ChainFilter;
+use interlane_wire::Refusal;
 
+pub(super) use self::reader::FeedPosition;
+use self::reader::{FeedEnd, SpanReader};
 use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
 use super::recovery::BulkJobs;
 use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
-use crate::StorageError;
 use crate::batches::{BatchError, list_batches};
-use crate::headers::{ExecutionView, FinalizedHeaders};
-use crate::inputs::{ChainInput, get_window_length};
+use crate::headers::ExecutionView;
+use crate::inputs::ChainInput;
 
-/// A span ends with the base block that brings it to this size, which is about 3,000 transfers, or to this many blocks.
-const SPAN_BYTES: u64 = 512 * 1024;
-const SPAN_BLOCKS: usize = 64;
 /// Spans whose batches are fetched and recovered ahead of execution.
 const PREFETCHED_SPANS: usize = 3;
 
@@ -36,8 +37,6 @@ pub(super) enum ReplayError {
     Feed(#[from] FeedError),
     #[error(transparent)]
     Batch(#[from] BatchError),
-    #[error(transparent)]
-    Storage(#[from] StorageError),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
     #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
@@ -46,10 +45,23 @@ pub(super) enum ReplayError {
     Halt(#[from] Halt),
 }
 
+impl ReplayError {
+    /// Returns whether an input or a batch is no longer stored.
+    pub fn is_pruned(&self) -> bool {
+        matches!(
+            self,
+            Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))
+                | Self::Feed(FeedError::Pruned { .. })
+                | Self::Batch(BatchError::Pruned(_))
+                | Self::MissingInput { .. }
+        )
+    }
+}
+
 /// The blocks that consecutive base blocks ordered, and the commitments that they accepted.
 pub(super) struct Span<Block> {
     pub blocks: Vec<Arc<Block>>,
-    /// Each with the height of its base block. It is to a block of this span or of an earlier one.
+    /// Each with the height of its base block, or 0 if that is unknown. It is to a block of this span or of an earlier one.
     pub commitments: Vec<(Commitment, Height)>,
 }
 
@@ -60,36 +72,16 @@ struct PrefetchedSpan {
     batches: Task<Result<PreparedBatches, ReplayError>>,
 }
 
-/// How far a replay has read its feed.
-#[derive(Clone, Copy)]
-pub(super) struct FeedPosition {
-    pub input: InputCursor,
-    pub committed_number: u64,
-}
-
 pub(super) struct Replay {
     driver: Arc<ChainDriver>,
     /// The state after the blocks that have been returned or skipped.
     pub state: ChainState,
-    /// The consecutive states after `state` that the node had executed before. Emptied at the first new block.
-    executed: VecDeque<ChainState>,
-    feed: BaseFeed,
-    headers: Arc<FinalizedHeaders>,
+    reader: SpanReader,
     peer_timeout: Duration,
-    position: FeedPosition,
-    /// Stays set, because an end that follows the head can move faster than a span's round trip.
-    end: Option<FeedEnd>,
     prefetched: VecDeque<PrefetchedSpan>,
     /// What remains of the current span.
     ready: VecDeque<ReadyInput>,
     commitments: VecDeque<(Commitment, Height)>,
-}
-
-#[derive(Clone, Copy)]
-enum FeedEnd {
-    Accepted,
-    /// The feed has reached the live one without a position that the caller accepts.
-    Exhausted,
 }
 
 impl Replay {
@@ -100,21 +92,11 @@ impl Replay {
         executed: VecDeque<ChainState>,
         peer_timeout: Duration,
     ) -> Result<Self, ReplayError> {
-        let client = &driver.node.base_client;
-        let filter = ChainFilter::Only([driver.chain.index()].into_iter().collect());
-        let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
-        let headers = Arc::new(FinalizedHeaders::new(client.clone()));
-        headers.insert(base.header.block().hash, base.header.header());
-        let input = start.state.header().input_cursor();
         Ok(Self {
             driver: driver.clone(),
+            reader: SpanReader::open(driver, &start, executed).await?,
             state: start.state,
-            executed,
-            feed: client.follow(base, filter, true),
-            headers,
             peer_timeout,
-            position: FeedPosition { input, committed_number: input.number },
-            end: None,
             prefetched: VecDeque::new(),
             ready: VecDeque::new(),
             commitments: VecDeque::new(),
@@ -145,16 +127,23 @@ impl Replay {
         jobs: &BulkJobs,
         is_end: impl Fn(FeedPosition) -> bool,
     ) -> Result<bool, ReplayError> {
-        while self.prefetched.len() < PREFETCHED_SPANS && self.end.is_none() && self.can_read_ahead(&[]) {
-            let span = self.read_span(&is_end).await?;
+        while self.prefetched.len() < PREFETCHED_SPANS && self.reader.end.is_none() {
+            let oldest = self.prefetched.iter().find_map(|next| next.span.blocks.first());
+            if !self.reader.can_read_ahead(oldest) {
+                break;
+            }
+            let span = self.reader.read_span(oldest, &is_end).await?;
             let digests = span.blocks.iter().flat_map(|input| list_batches(&input.input)).map(|info| info.digest);
             let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, jobs.clone());
             let batches = self.driver.node.runtime.spawn(preparation).abort_on_drop();
             self.prefetched.push_back(PrefetchedSpan { span, batches });
         }
+        if let Some(state) = self.reader.skipped_state.take() {
+            self.state = state;
+        }
         let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else {
-            return match self.end {
-                Some(FeedEnd::Exhausted) => Err(ReplayError::MissingInput { number: self.position.input.number + 1 }),
+            return match self.reader.end {
+                Some(FeedEnd::Exhausted) => Err(ReplayError::MissingInput { number: self.reader.position.input.number + 1 }),
                 _ => Ok(false),
             };
         };
@@ -169,67 +158,6 @@ impl Replay {
         Ok(true)
     }
 
-    /// Moves `state` to the executed state with `input_hash`, and returns whether there is one.
-    fn skip_to_executed(&mut self, number: u64, input_hash: Hash) -> bool {
-        let is_match = |state: &ChainState| state.header().number == number && state.header().input_hash == input_hash;
-        let Some(index) = self.executed.iter().position(is_match) else { return false };
-        self.state = self.executed.drain(..=index).next_back().expect("the range is not empty");
-        self.position.input = self.state.header().input_cursor();
-        true
-    }
-
-    /// Returns whether `headers` would, after the next base block, still hold every header that the unexecuted inputs
-    /// can refer to. Those are the prefetched inputs and then `new_inputs`.
-    fn can_read_ahead(&self, new_inputs: &[Arc<ChainInput>]) -> bool {
-        let mut inputs = self.prefetched.iter().flat_map(|next| &next.span.blocks).chain(new_inputs);
-        let window_length = get_window_length(&self.driver.node.parameters);
-        let oldest_height = inputs.next().and_then(|input| input.base_height);
-        oldest_height.is_none_or(|height| self.headers.get_newest_height() < height.saturating_add(window_length))
-    }
-
-    async fn read_span(&mut self, is_end: impl Fn(FeedPosition) -> bool) -> Result<Span<ChainInput>, ReplayError> {
-        let (mut span, mut byte_count) = (Span { blocks: Vec::new(), commitments: Vec::new() }, 0);
-        while byte_count < SPAN_BYTES && span.blocks.len() < SPAN_BLOCKS && self.can_read_ahead(&span.blocks) {
-            if is_end(self.position) {
-                self.end = Some(FeedEnd::Accepted);
-                break;
-            }
-            // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
-            if self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height() {
-                self.end = Some(FeedEnd::Exhausted);
-                break;
-            }
-            for block in self.feed.next().await?.finalized {
-                self.headers.insert(block.hash, &block.header);
-                let Some(update) = block.find_chain(self.driver.chain.index()) else { continue };
-                let known_number = self.position.input.number;
-                for input in update.inputs.iter().filter(|input| input.number > known_number) {
-                    // The validators can have pruned the inputs of blocks that this node has executed.
-                    if input.parent_hash != self.position.input.hash
-                        && !self.skip_to_executed(input.number - 1, input.parent_hash)
-                    {
-                        return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
-                    }
-                    let input =
-                        ChainInput::new(input.clone(), Some(block.header.height), self.driver.node.runtime.now());
-                    if self.skip_to_executed(input.cursor.number, input.cursor.hash) {
-                        continue;
-                    }
-                    self.executed.clear();
-                    byte_count += input.input.content.compute_charge().bytes;
-                    self.position.input = input.cursor;
-                    span.blocks.push(input);
-                }
-                let commitment = update.chain.record.commitment;
-                if commitment.block_number > self.position.committed_number {
-                    self.position.committed_number = commitment.block_number;
-                    span.commitments.push((commitment, block.header.height));
-                }
-            }
-        }
-        Ok(span)
-    }
-
     async fn run_job(&mut self) -> Result<Vec<Arc<PendingBlock>>, ReplayError> {
         let node = &self.driver.node;
         loop {
@@ -239,7 +167,7 @@ impl Replay {
             let job = ExecutionJob {
                 runtime: node.runtime.clone(),
                 parent: self.state.clone(),
-                view: ExecutionView { headers: self.headers.clone(), registry: node.get_registry() },
+                view: ExecutionView { headers: self.reader.headers.clone(), registry: node.get_registry() },
                 hashing: HashingPolicy::CommittedBlocks(
                     commitments.map(|(commitment, _)| commitment.block_number).collect(),
                 ),
@@ -254,7 +182,9 @@ impl Replay {
                     return Ok(blocks);
                 }
                 // The validators may have pruned it, and then only a snapshot helps.
-                Err(ExecutionError::MissingHeader(height)) => self.headers.load_header(height).await?,
+                Err(ExecutionError::MissingHeader(height)) => {
+                    self.reader.headers.load_cited_header(height, self.ready[0].input.cursor.anchor).await?
+                }
                 Err(error) => self.driver.wait_for_dependency(error).await.map_err(Halt::from)?,
             }
         }

@@ -1,0 +1,180 @@
+//! Restores, in the background, the blocks and outbox entries that a snapshot skipped and that the node's retention keeps.
+//!
+//! It copies them from the chain's other nodes (`blocks`, `entries`). If that may have left a gap, a `replay` from the floor
+//! fills it, which needs no other node of the chain. Readiness waits for neither.
+
+mod blocks;
+mod confirmation;
+mod entries;
+mod replay;
+mod server;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::{join, join_all};
+use interlane_history::{ChainHistory, HistoryError};
+use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
+use interlane_wire::Method;
+use interlane_wire::rollup::{GetHistoryStatus, HistoryStatus};
+use tokio::sync::watch;
+use tracing::warn;
+
+pub(crate) use self::server::register_backfill_handlers;
+use super::{ChainDriver, RETRY_DELAY};
+use crate::context::NodeContext;
+
+/// Time for a peer to start or continue a response, and to finish it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
+/// The pause between attempts to copy doubles from the first value to the second.
+const COPY_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+
+/// What the attempts to copy have established.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum CopyState {
+    Running,
+    /// A gap may remain.
+    Insufficient,
+    /// The node has all that a correct node has, of which no replay could restore more.
+    Sufficient,
+}
+
+/// The backfill after one start of the node, or one import of a snapshot.
+struct Backfill {
+    driver: Arc<ChainDriver>,
+    node: Arc<NodeContext>,
+    history: ChainHistory,
+}
+
+impl ChainDriver {
+    pub(super) async fn backfill_history(self: Arc<Self>) {
+        let history = self.chain.wait_until(|_| self.chain.get_history().ok().cloned()).await;
+        let backfill = Backfill { driver: self.clone(), node: self.node.clone(), history };
+        loop {
+            self.chain.wait_until(|progress| progress.has_caught_up().then_some(())).await;
+            let import_count = backfill.history.get_import_count();
+            let wait_for_import =
+                || self.chain.wait_until(|_| (backfill.history.get_import_count() != import_count).then_some(()));
+            tokio::select! {
+                biased;
+                () = wait_for_import() => {}
+                () = backfill.restore_history(import_count) => wait_for_import().await,
+            }
+        }
+    }
+}
+
+impl Backfill {
+    async fn restore_history(&self, import_count: u64) {
+        // Whatever is still missing after one retention has expired.
+        let expiry = async {
+            match self.node.config.retention {
+                Some(retention) => self.node.runtime.sleep(retention).await,
+                None => std::future::pending().await,
+            }
+        };
+        let (sender, mut receiver) = watch::channel(CopyState::Running);
+        let fill_gap = async {
+            drop(receiver.wait_for(|&state| state > CopyState::Running).await);
+            tokio::select! {
+                biased;
+                Ok(_) = receiver.wait_for(|&state| state == CopyState::Sufficient) => {}
+                () = self.replay_until_final() => {}
+            }
+            self.finish_backfill(import_count).await;
+        };
+        tokio::select! {
+            biased;
+            _ = join(self.copy_until_final(&sender), fill_gap) => {}
+            () = expiry => self.finish_backfill(import_count).await,
+        }
+    }
+
+    async fn finish_backfill(&self, import_count: u64) {
+        loop {
+            let history = self.history.clone();
+            let Err(error) = self.node.runtime.run_blocking(move || history.finish_backfill(import_count)).await else {
+                return;
+            };
+            warn!(chain = %self.history.chain_id(), %error, "failed to record the end of a backfill");
+            self.node.runtime.sleep(COPY_RETRY_DELAYS.1).await;
+        }
+    }
+
+    /// Copies until no peer can have more. One that is down may have the only copy of what no replay reaches.
+    async fn copy_until_final(&self, state: &watch::Sender<CopyState>) {
+        let mut retry_delay = COPY_RETRY_DELAYS.0;
+        loop {
+            let (is_sufficient, is_final) = self.copy_from_peers().await.unwrap_or_else(|error| {
+                warn!(chain = %self.history.chain_id(), %error, "failed to copy older history");
+                (false, false)
+            });
+            let reached = if is_sufficient { CopyState::Sufficient } else { CopyState::Insufficient };
+            state.send_modify(|state| *state = reached.max(*state));
+            if is_final {
+                return;
+            }
+            self.node.runtime.sleep(retry_delay).await;
+            retry_delay = COPY_RETRY_DELAYS.1.min(2 * retry_delay);
+        }
+    }
+
+    /// Copies all that the peers supply now. Returns whether no replay, and whether no later attempt, could add to that.
+    async fn copy_from_peers(&self) -> Result<(bool, bool), HistoryError> {
+        if self.history.is_complete() {
+            return Ok((true, true));
+        }
+        while self.node.base.check_feed().is_err() {
+            self.node.runtime.sleep(RETRY_DELAY).await;
+        }
+        // A status is read before the pages, which therefore include all that it covers.
+        let peers = self.list_peers();
+        let mut statuses = self.fetch_statuses(&peers).await;
+        let (sources, min_timestamp_ms) = (Vec::from_iter(statuses.keys().copied()), self.get_min_timestamp_ms());
+        let (blocks, entries) =
+            join(self.copy_blocks(&sources, min_timestamp_ms), self.copy_entries(&sources, min_timestamp_ms)).await;
+        let (blocks, entries) = (blocks?, entries?);
+        statuses.retain(|peer, _| blocks.contains(peer) && entries.contains(peer));
+        let is_complete = |peer: &&NodeId| statuses.get(peer) == Some(&HistoryStatus::Complete);
+        let (verifiers, credible_count) = self.list_verifiers();
+        let is_sufficient = verifiers.iter().filter(is_complete).count() >= credible_count;
+        let is_final =
+            peers.iter().all(|peer| statuses.get(peer).is_some_and(|&status| status != HistoryStatus::Backfilling));
+        Ok(if self.history.is_complete() { (true, true) } else { (is_sufficient, is_final) })
+    }
+
+    async fn fetch_statuses(&self, peers: &[NodeId]) -> BTreeMap<NodeId, HistoryStatus> {
+        let request = GetHistoryStatus { chain: self.history.chain_id(), retention_ms: self.node.get_retention_ms() };
+        let statuses = join_all(peers.iter().map(|&peer| self.call_peer(peer, &request))).await;
+        peers.iter().zip(statuses).filter_map(|(&peer, status)| Some((peer, status?))).collect()
+    }
+
+    /// Returns the chain's other nodes. They serve no pages to replicas.
+    fn list_peers(&self) -> Vec<NodeId> {
+        let nodes = BTreeSet::from_iter(self.node.shuffle_chain_nodes(self.history.chain_id()));
+        nodes.into_iter().filter(|&peer| !self.node.is_replica() && peer != self.node.network.node_id()).collect()
+    }
+
+    /// Returns the chain's other verifiers, and how many of its verifiers include a correct one.
+    fn list_verifiers(&self) -> (Vec<NodeId>, usize) {
+        let (registry, index) = (self.node.get_registry(), self.driver.chain.index());
+        let spec = &registry.chains[usize::from(index.0)];
+        let credible_count = match index {
+            ChainIndex::LEDGER => get_fault_tolerance(spec.verifiers.len()) + 1,
+            _ => spec.threshold.into(),
+        };
+        (spec.verifiers.iter().copied().filter(|&peer| peer != self.node.network.node_id()).collect(), credible_count)
+    }
+
+    /// Returns the timestamp before which the node's retention keeps nothing.
+    fn get_min_timestamp_ms(&self) -> u64 {
+        self.node.base.get_finalized().header.timestamp_ms.saturating_sub(self.node.get_retention_ms())
+    }
+
+    async fn call_peer<M: Method>(&self, peer: NodeId, request: &M) -> Option<M::Response> {
+        let call = self.node.network.call_with_idle_timeout(peer, request, IDLE_TIMEOUT);
+        self.node.runtime.timeout(RESPONSE_TIMEOUT, call).await.ok()?.ok()
+    }
+}

@@ -1,0 +1,86 @@
+//! Replaces a chain's state by a snapshot.
+
+use std::time::Duration;
+
+use tracing::{info, warn};
+
+use super::{ChainDriver, Halt, Recovery};
+use crate::StorageError;
+use crate::legacy_snapshot::{self, LegacyError, SignerSet};
+use crate::snapshot::LoadedSnapshot;
+
+impl ChainDriver {
+    /// Returns whether the state is now that of a block above `above_number`. With `is_last_resort`, nothing else can
+    /// continue the chain.
+    pub(super) async fn import_snapshot(
+        &self,
+        above_number: u64,
+        is_last_resort: bool,
+        peer_timeout: Duration,
+        recovery: &Recovery,
+    ) -> Result<bool, Halt> {
+        let mut snapshots = Vec::new();
+        if let Some(manifest) = self.snapshots.find_newest(above_number, peer_timeout).await {
+            let _permit = recovery.acquire_load_permit().await;
+            match self.snapshots.load(&manifest, &recovery.jobs).await {
+                Ok(snapshot) => snapshots.push(snapshot),
+                Err(error) => warn!(chain = %self.chain.id(), %error, "failed to load a snapshot"),
+            }
+        }
+        if snapshots.is_empty() && self.node.get_floor_height() == 0 {
+            snapshots = self.load_legacy_snapshots(above_number, is_last_resort, recovery).await?;
+        }
+        let Some(oldest) = snapshots.pop() else { return Ok(false) };
+        let result = self.install_snapshot(oldest, snapshots).await;
+        Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
+    }
+
+    /// Returns the newest snapshots of a threshold of verifiers, newest first, of which one omits no unresolved entry. Fewer
+    /// count only if there is no other way to continue, and then the backfill keeps looking for more.
+    async fn load_legacy_snapshots(
+        &self,
+        above_number: u64,
+        is_last_resort: bool,
+        recovery: &Recovery,
+    ) -> Result<Vec<LoadedSnapshot>, Halt> {
+        let (listing, _) = legacy_snapshot::list_snapshots(&self.node, &self.chain).await;
+        let (mut signers, mut snapshots) = (SignerSet::default(), Vec::new());
+        for listed in listing.iter().rev().take_while(|listed| listed.descriptor.block_number > above_number) {
+            if signers.should_skip(listed) {
+                continue;
+            }
+            let _permit = recovery.acquire_load_permit().await;
+            match legacy_snapshot::load_snapshot(&self.node, &self.chain, &listed.descriptor, &recovery.jobs).await {
+                Ok(snapshot) => {
+                    signers.record_success(listed);
+                    snapshots.push(snapshot);
+                }
+                Err(LegacyError::Storage(error)) if error.is_allocation_error() => return Err(Halt::Allocation(error)),
+                Err(error) => signers.record_failure(listed, &error),
+            }
+            if signers.has_correct_signer() {
+                return Ok(snapshots);
+            }
+        }
+        Ok(if is_last_resort { snapshots } else { Vec::new() })
+    }
+
+    /// Durably makes `snapshot` the chain's state, with the earlier outbox entries that any of the `newer` ones has.
+    async fn install_snapshot(&self, snapshot: LoadedSnapshot, newer: Vec<LoadedSnapshot>) -> Result<(), StorageError> {
+        let history = self.chain.wait_until(|_| self.chain.get_history().ok().cloned()).await;
+        let (_guard, chain) = (self.node.checkpoints.write_lock.lock().await, self.chain.clone());
+        let write_snapshot = move || {
+            let LoadedSnapshot { block, receipts, queues, release_nodes } = snapshot;
+            let header = *block.state.header();
+            history.import_snapshot(header, block.state.compute_state_root(), &receipts, queues, &release_nodes)?;
+            for other in newer {
+                history.insert_older_queues(other.queues, &other.release_nodes, header.timestamp_ms)?;
+            }
+            chain.store().replace_state(&block)?;
+            chain.reset_state(block);
+            info!(chain = %chain.id(), number = header.number, "loaded a snapshot");
+            Ok(())
+        };
+        self.node.runtime.run_blocking(write_snapshot).await
+    }
+}

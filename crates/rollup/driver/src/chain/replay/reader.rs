@@ -1,0 +1,182 @@
+//! Reads a chain's finalized inputs and commitments in spans: first those that it pins below the start, then a base feed.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use interlane_execution::ChainState;
+use interlane_follower::{BaseFeed, InputReader};
+use interlane_primitives::{BlockInput, Commitment, Hash, Height, InputCursor};
+use interlane_wire::base::ChainFilter;
+
+use super::{ReplayError, Span};
+use crate::chain::{ChainDriver, FinalizedBlock};
+use crate::headers::FinalizedHeaders;
+use crate::inputs::{ChainInput, get_window_length};
+
+/// A span ends with the base block that brings it to this size, which is about 3,000 transfers, or to this many blocks.
+const SPAN_BYTES: u64 = 512 * 1024;
+const SPAN_BLOCKS: usize = 64;
+
+/// How far a replay has read.
+#[derive(Clone, Copy)]
+pub(in crate::chain) struct FeedPosition {
+    pub input: InputCursor,
+    pub committed_number: u64,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum FeedEnd {
+    Accepted,
+    /// The feed has reached the live one without a position that the caller accepts.
+    Exhausted,
+}
+
+/// The inputs up to the base block at which the feed starts: those that were uncommitted at a snapshot, or are below the floor.
+struct PinnedInputs {
+    reader: InputReader,
+    page: std::vec::IntoIter<BlockInput>,
+    /// The chain's commitment at that base block.
+    commitment: Commitment,
+}
+
+pub(super) struct SpanReader {
+    driver: Arc<ChainDriver>,
+    /// The consecutive states after the start that the node had executed before. Emptied at the first new block.
+    executed: VecDeque<ChainState>,
+    /// The newest of them that matches the inputs, until the caller takes it.
+    pub skipped_state: Option<ChainState>,
+    pinned: Option<PinnedInputs>,
+    feed: BaseFeed,
+    pub headers: Arc<FinalizedHeaders>,
+    pub position: FeedPosition,
+    /// Stays set, because an end that follows the head can move faster than a span's round trip.
+    pub end: Option<FeedEnd>,
+}
+
+impl SpanReader {
+    pub async fn open(
+        driver: &Arc<ChainDriver>,
+        start: &FinalizedBlock,
+        executed: VecDeque<ChainState>,
+    ) -> Result<Self, ReplayError> {
+        let (client, index) = (&driver.node.base_client, driver.chain.index());
+        let filter = ChainFilter::Only([index].into_iter().collect());
+        let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
+        let headers = Arc::new(FinalizedHeaders::new(client.clone()));
+        headers.insert(base.header.block().hash, base.header.header());
+        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record.clone());
+        let input = start.state.header().input_cursor();
+        let mut opened = Self {
+            driver: driver.clone(),
+            executed,
+            skipped_state: None,
+            pinned: None,
+            feed: client.follow(base, filter, true),
+            headers,
+            position: FeedPosition { input, committed_number: input.number },
+            end: None,
+        };
+        if let Some(record) = record.filter(|record| record.input.number > input.number)
+            && !opened.skip_to_executed(record.input.number, record.input.hash)
+        {
+            let reader = client.open_inputs(index, input.number, record.input).await?;
+            opened.pinned = Some(PinnedInputs { reader, page: Default::default(), commitment: record.commitment });
+        }
+        Ok(opened)
+    }
+
+    /// Returns whether `headers` would, after the next base block, still hold every header that the `oldest` unexecuted
+    /// input can refer to.
+    pub fn can_read_ahead(&self, oldest: Option<&Arc<ChainInput>>) -> bool {
+        let window_length = get_window_length(&self.driver.node.parameters);
+        let oldest_height = oldest.and_then(|input| input.base_height);
+        oldest_height.is_none_or(|height| self.headers.get_newest_height() < height.saturating_add(window_length))
+    }
+
+    /// Reads the next span, or up to a position that `is_end` accepts. `oldest` is the first unexecuted input before it.
+    pub async fn read_span(
+        &mut self,
+        oldest: Option<&Arc<ChainInput>>,
+        is_end: impl Fn(FeedPosition) -> bool,
+    ) -> Result<Span<ChainInput>, ReplayError> {
+        let mut span = Span::<ChainInput> { blocks: Vec::new(), commitments: Vec::new() };
+        while span.blocks.len() < SPAN_BLOCKS
+            && span.blocks.iter().map(|input| input.input.content.compute_charge().bytes).sum::<u64>() < SPAN_BYTES
+            && self.can_read_ahead(oldest.or(span.blocks.first()))
+        {
+            if is_end(self.position) {
+                self.end = Some(FeedEnd::Accepted);
+                break;
+            } else if self.pinned.is_some() {
+                self.read_pinned_input(&mut span).await?;
+            // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
+            } else if self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height() {
+                self.end = Some(FeedEnd::Exhausted);
+                break;
+            } else {
+                self.read_base_blocks(&mut span).await?;
+            }
+        }
+        Ok(span)
+    }
+
+    async fn read_pinned_input(&mut self, span: &mut Span<ChainInput>) -> Result<(), ReplayError> {
+        let Some(pinned) = &mut self.pinned else { return Ok(()) };
+        if pinned.page.len() == 0 {
+            pinned.page = pinned.reader.next_page().await?.into_iter();
+        }
+        let (Some(input), commitment) = (pinned.page.next(), pinned.commitment) else {
+            self.pinned = None;
+            return Ok(());
+        };
+        // A replay that resumes after this input starts at the same base block.
+        self.push_input(span, &input, self.headers.get_newest_height() + 1)?;
+        if input.number == commitment.block_number {
+            self.push_commitment(span, commitment, 0);
+        }
+        Ok(())
+    }
+
+    async fn read_base_blocks(&mut self, span: &mut Span<ChainInput>) -> Result<(), ReplayError> {
+        for block in self.feed.next().await?.finalized {
+            self.headers.insert(block.hash, &block.header);
+            let Some(update) = block.find_chain(self.driver.chain.index()) else { continue };
+            update.inputs.iter().try_for_each(|input| self.push_input(span, input, block.header.height))?;
+            self.push_commitment(span, update.chain.record.commitment, block.header.height);
+        }
+        Ok(())
+    }
+
+    fn push_input(&mut self, span: &mut Span<ChainInput>, input: &BlockInput, height: Height) -> Result<(), ReplayError> {
+        if input.number <= self.position.input.number {
+            return Ok(());
+        }
+        // The validators can have pruned the inputs of blocks that this node has executed.
+        if input.parent_hash != self.position.input.hash && !self.skip_to_executed(input.number - 1, input.parent_hash) {
+            return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
+        }
+        let input = ChainInput::new(input.clone(), Some(height), self.driver.node.runtime.now());
+        if !self.skip_to_executed(input.cursor.number, input.cursor.hash) {
+            self.executed.clear();
+            self.position.input = input.cursor;
+            span.blocks.push(input);
+        }
+        Ok(())
+    }
+
+    fn push_commitment(&mut self, span: &mut Span<ChainInput>, commitment: Commitment, height: Height) {
+        if commitment.block_number > self.position.committed_number {
+            self.position.committed_number = commitment.block_number;
+            span.commitments.push((commitment, height));
+        }
+    }
+
+    /// Moves on to the executed state with `input_hash`, and returns whether there is one.
+    fn skip_to_executed(&mut self, number: u64, input_hash: Hash) -> bool {
+        let is_match = |state: &ChainState| state.header().number == number && state.header().input_hash == input_hash;
+        let Some(index) = self.executed.iter().position(is_match) else { return false };
+        self.position.input = self.executed[index].header().input_cursor();
+        self.skipped_state = self.executed.drain(..=index).next_back();
+        true
+    }
+}
