@@ -1,11 +1,12 @@
 //! Records the archive of a release. `docs/testing.md` has the command.
 
-use std::{path::Path, time::Duration};
+use std::{collections::BTreeMap, path::Path, time::Duration};
 
-use alloy_primitives::{U64, bytes};
-use interlane_client::{Client, Deadline, NetworkFile, SendRequest, Status};
+use alloy_primitives::{U64, bytes, hex};
+use interlane_client::{Client, Deadline, NetworkFile, SendRequest, Status, TransactionRequest};
+use interlane_execution::UnsignedTransaction;
 use interlane_launcher::files;
-use interlane_primitives::Address;
+use interlane_primitives::{Address, ChainId, GATEWAY_ADDRESS};
 use interlane_rpc_types::Role;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -23,6 +24,8 @@ use crate::{
 const SETTINGS: &str = "storage.segment_size_bytes = 2048\nrollup.snapshot_interval_ms = 2000";
 /// Covers a settlement snapshot, which is written every 256 blocks, and a snapshot of each rollup.
 const SNAPSHOT_DELAY: Duration = Duration::from_secs(20);
+/// Of a recording with `RELEASE_PRUNES`. Nodes keep their blocks and batches for twice as long.
+pub(super) const RETENTION_MS: u64 = 30_000;
 
 /// Sends one message of each kind and changes the registry. Returns the address of a contract on the second rollup.
 async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRequest) -> Address {
@@ -45,7 +48,7 @@ async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRe
     let init_code = bytes!("6c5f546001015f5560015f5fa1005f52600d6013f3");
     let contract = client.deploy_contract(&wallet, payment.destination, init_code).await.unwrap();
     let call =
-        interlane_client::TransactionRequest { chain: payment.destination, to: Some(contract), ..Default::default() };
+        TransactionRequest { chain: payment.destination, to: Some(contract), ..Default::default() };
     assert!(
         client.execute_transaction(&client.sign_transaction(&wallet, call).await.unwrap()).await.unwrap().is_success
     );
@@ -53,6 +56,39 @@ async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRe
     assert_eq!(client.wait_for_outcome(payment.source, id).await.unwrap().status, Status::Returned);
     execute_payment(client, &wallet, payment).await;
     contract
+}
+
+/// Sends transfers until the first history is pruned, and then payments and a failed call, which stay within the retention.
+/// Returns the last block of each chain before those.
+async fn create_pruned_history(client: &Client, payment: &SendRequest) -> BTreeMap<ChainId, u64> {
+    let (wallet, mut pruned_numbers) = (get_wallet(0), BTreeMap::new());
+    for _ in 0..4 * RETENTION_MS / 1_000 {
+        for chain in [payment.source, payment.destination] {
+            let transfer = TransactionRequest { chain, to: Some(RECIPIENT), value: 1, ..Default::default() };
+            client.execute_transaction(&client.sign_transaction(&wallet, transfer).await.unwrap()).await.unwrap();
+        }
+        tokio::time::sleep(Duration::from_millis(500)).await;
+    }
+    for chain in client.network().iter_chains() {
+        let number = call_method(&chain.rpc_urls[0], "eth_blockNumber", &[]).await;
+        pruned_numbers.insert(chain.chain_id, serde_json::from_value::<U64>(number).unwrap().to());
+    }
+    // The unresolved messages block the other direction.
+    let payment = SendRequest { source: payment.destination, destination: payment.source, ..payment.clone() };
+    for _ in 0..3 {
+        let id = client.send_message(&wallet, &payment).await.unwrap();
+        assert_eq!(client.relay_message(payment.source, id).await.unwrap().status, Status::Executed);
+    }
+    // The gateway reverts an unknown call, and no hash covers the revert data.
+    let (chain, to) = (payment.source, Some(GATEWAY_ADDRESS));
+    let nonce = call_method(&client.network().rollups[1].rpc_urls[0], "eth_getTransactionCount", &[json!(wallet.address()), json!("pending")]).await;
+    let nonce = serde_json::from_value::<U64>(nonce).unwrap().to();
+    let call = UnsignedTransaction { chain, nonce, gas_limit: 100_000, fee_cap: 1_000_000, to, input: bytes!("01020304"), ..Default::default() };
+    let raw = json!(hex::encode_prefixed(wallet.sign_transaction(call)));
+    call_method(&client.network().rollups[1].rpc_urls[0], "eth_sendRawTransaction", &[raw]).await;
+    // The newest snapshots then skip all of these blocks.
+    tokio::time::sleep(Duration::from_secs(8)).await;
+    pruned_numbers
 }
 
 async fn record_answer(answers: &mut Vec<Answer>, url: &str, method: &str, parameters: &[Value]) -> Value {
@@ -66,7 +102,7 @@ async fn record_answer(answers: &mut Vec<Answer>, url: &str, method: &str, param
     result
 }
 
-async fn record_node_answers(recording: &mut Recording, url: &str, contract: Address) {
+async fn record_node_answers(recording: &mut Recording, url: &str, contract: Address, pruned_number: Option<u64>) {
     let Recording { state_answers, history_answers, .. } = recording;
     let (sender, latest) = (json!(get_wallet(0).address()), json!("latest"));
     for method in ["eth_getBalance", "eth_getTransactionCount", "eth_getCode"] {
@@ -78,12 +114,15 @@ async fn record_node_answers(recording: &mut Recording, url: &str, contract: Add
     record_answer(state_answers, url, "eth_getBlockByNumber", &[latest, json!(false)]).await;
     record_answer(state_answers, url, "interlane_getSupply", &[]).await;
     let last_number = record_answer(state_answers, url, "eth_blockNumber", &[]).await;
-    for number in 0..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>() {
+    for number in pruned_number.map_or(0, |number| number + 1)..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>() {
         let block =
             record_answer(history_answers, url, "eth_getBlockByNumber", &[json!(U64::from(number)), json!(true)]).await;
         for transaction in block["transactions"].as_array().unwrap() {
             record_answer(history_answers, url, "eth_getTransactionReceipt", &[transaction["hash"].clone()]).await;
         }
+    }
+    if pruned_number.is_some() {
+        return;
     }
     record_answer(history_answers, url, "eth_getLogs", &[json!({ "fromBlock": "earliest", "address": contract })])
         .await;
@@ -97,7 +136,9 @@ async fn record_release() {
         Path::new(ARCHIVE_DIRECTORY).join(std::env::var("RELEASE_NAME").expect("RELEASE_NAME") + ".tar.xz");
     assert!(!archive_path.exists(), "{} already exists", archive_path.display());
     let (mut workspace, _port_guard) = create_workspace().await;
-    std::fs::write(workspace.get_path("settings.toml"), SETTINGS).unwrap();
+    let prunes = std::env::var_os("RELEASE_PRUNES").is_some();
+    let retention = if prunes { format!("retention_ms = {RETENTION_MS}\n") } else { String::new() };
+    std::fs::write(workspace.get_path("settings.toml"), retention + SETTINGS).unwrap();
     let command = format!("devnet --data-dir devnet --rollups 2 --base-port {BASE_PORT} --settings settings.toml");
     let network_path = workspace.get_path("devnet/network.json");
     if let Some(program) = std::env::var_os("GENESIS_PROGRAM") {
@@ -128,8 +169,11 @@ async fn record_release() {
         recording.unresolved_messages.push((id, outcome));
     }
     tokio::time::sleep(SNAPSHOT_DELAY).await;
-    for url in network.iter_chains().flat_map(|chain| &chain.rpc_urls) {
-        record_node_answers(&mut recording, url, contract).await;
+    let pruned_numbers = if prunes { create_pruned_history(&client, &payment).await } else { BTreeMap::new() };
+    for chain in network.iter_chains() {
+        for url in &chain.rpc_urls {
+            record_node_answers(&mut recording, url, contract, pruned_numbers.get(&chain.chain_id).copied()).await;
+        }
     }
     files::write_json(&workspace.get_path("recording.json"), &recording).unwrap();
 
