@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use interlane_execution::{ChainState, StateChanges};
+use interlane_execution::ChainState;
 use interlane_rollup_state::ChainCheckpoint;
 use tokio::sync::Notify;
 use tracing::{error, warn};
 
 use crate::StorageError;
+use crate::chain::{DueCheckpoint, Progress};
 use crate::node::Node;
-use crate::snapshot::ChangeLog;
 
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
 const IDLE_CHECKPOINT_PERIOD: u64 = 16;
@@ -19,7 +19,6 @@ const IDLE_CHECKPOINT_PERIOD: u64 = 16;
 pub(crate) struct Checkpoints {
     /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
     pub write_lock: tokio::sync::Mutex<()>,
-    pub change_log: ChangeLog,
     requested: Notify,
 }
 
@@ -64,15 +63,12 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
     for handle in node.list_chains() {
         let service = &handle.services().proofs;
         proofs.extend(service.prove_changed_outbox().map(|proof| (service.clone(), proof)));
-        let progress = handle.tracker().read_progress();
-        let is_due = includes_idle_chains || !progress.unpersisted().is_empty();
-        if let Some(block) = progress.get_resume_point().filter(|_| is_due) {
-            checkpoints.push(ChainCheckpoint {
-                index: handle.index(),
-                block,
-                changes: progress.unpersisted().to_vec(),
-            });
-            handles.push(handle.clone());
+        let due = handle.tracker().update_progress(Progress::plan_checkpoint);
+        if let Some(DueCheckpoint { block, changes, snapshot_height }) = due
+            && (includes_idle_chains || !changes.is_empty() || snapshot_height.is_some())
+        {
+            checkpoints.push(ChainCheckpoint { index: handle.index(), block, changes });
+            handles.push((handle, snapshot_height));
         }
     }
     if checkpoints.is_empty() && proofs.is_empty() {
@@ -88,9 +84,11 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
             writer.context.runtime.open_store()?.sync()?;
         }
         writer.context.states.write_checkpoints(&checkpoints)?;
-        for (handle, ChainCheckpoint { index, changes, .. }) in handles.iter().zip(&checkpoints) {
-            writer.context.checkpoints.change_log.record_entries(*index, || merge_changes(changes));
-            handle.tracker().update_progress(|progress| progress.mark_persisted(changes.len()));
+        for ((handle, snapshot_height), ChainCheckpoint { changes, .. }) in handles.into_iter().zip(&checkpoints) {
+            let mark_persisted =
+                |progress: &mut Progress| progress.unpersisted_mut().mark_persisted(changes.len(), snapshot_height);
+            handle.tracker().update_progress(mark_persisted);
+            snapshot_height.into_iter().for_each(|height| handle.services().snapshots.capture_snapshot(height));
         }
         Ok(())
     };
@@ -105,15 +103,4 @@ fn evict_idle_states(node: &Arc<Node>) {
             handle.tracker().update_progress(|progress| progress.replace_idle_state(evicted));
         }
     }
-}
-
-/// Returns the last value of each key in `changes`, sorted by key.
-fn merge_changes(changes: &[Arc<StateChanges>]) -> impl Iterator<Item = (&[u8], &[u8])> {
-    // A copy of the first 8 bytes decides nearly every comparison without reading the keys, which are not in the cache.
-    let get_prefix = |key: &[u8]| u64::from_be_bytes(std::array::from_fn(|index| key.get(index).copied().unwrap_or(0)));
-    let newest_first = changes.iter().rev().flat_map(|changes| changes.iter_entries());
-    let mut entries = Vec::from_iter(newest_first.map(|(key, value)| ((get_prefix(key), key), value)));
-    entries.sort_by_key(|&(key, _)| key);
-    entries.dedup_by_key(|&mut (key, _)| key);
-    entries.into_iter().map(|((_, key), value)| (key, value))
 }

@@ -122,7 +122,8 @@ impl StoredReceipt<'_> {
     }
 }
 
-pub(crate) fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
+/// Returns the record of a block with `receipts`.
+pub fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
     // The encoding of a vector, in one pass over receipts that have left the CPU's cache.
     let mut bytes = encode_value(&u32::try_from(receipts.len()).expect("a header counts its receipts in 32 bits"));
     bytes.reserve(receipts.len() * TYPICAL_RECEIPT_BYTES);

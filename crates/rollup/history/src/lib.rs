@@ -25,6 +25,7 @@ mod steps;
 mod tables;
 
 pub use backfill::{CopiedBlock, EncodedBlock, ReplayedBlock};
+pub use block_codec::encode_receipts;
 pub use chain::{BlockCommitment, ChainHistory, FinalizedHeader};
 pub use error::HistoryError;
 pub use hashed_receipts::HashedReceipts;

@@ -182,7 +182,7 @@ impl ChainDriver {
     pub(super) async fn wait_for_disk(&self) {
         let budgeted_key_count = self.node.config.state_memory_bytes / BUDGET_BYTES_PER_UNPERSISTED_KEY;
         loop {
-            let key_count = self.chain.read_progress().unpersisted_key_count();
+            let key_count = self.chain.read_progress().unpersisted().key_count();
             if key_count > budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 128, MAX_UNPERSISTED_KEYS / 4) {
                 self.node.checkpoints.request_checkpoint();
             }

@@ -17,6 +17,7 @@ mod recovery;
 mod replay;
 mod sync;
 mod tracker;
+mod unpersisted;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,7 @@ pub(crate) use self::backfill::register_backfill_handlers;
 pub(crate) use self::progress::{BaseRecord, PendingBlock, Progress};
 pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
+pub(crate) use self::unpersisted::DueCheckpoint;
 use crate::StorageError;
 use crate::attestation::ReportQueue;
 use crate::batches::BatchService;

@@ -4,16 +4,17 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS, StateChanges};
+use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS};
 use interlane_follower::BaseEvent;
 use interlane_mempool::{CapacityEstimator, ChainLoad};
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Height, Inclusion, InputCursor, NodeId,
+    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Feature, Height, Inclusion, InputCursor, NodeId,
     Parameters, SlotInput,
 };
 use interlane_runtime::Instant;
 use itertools::Itertools;
 
+use super::unpersisted::{DueCheckpoint, Unpersisted};
 use super::{FinalizedBlock, MAX_CHAIN_LAG};
 use crate::NotReady;
 use crate::context::record_stage;
@@ -81,10 +82,9 @@ pub(crate) struct Progress {
     finalized: Option<FinalizedBlock>,
     /// The consecutive blocks after `finalized`.
     pending: VecDeque<Arc<PendingBlock>>,
-    /// The changes between the stored state and `finalized`, oldest first.
-    unpersisted: Vec<Arc<StateChanges>>,
-    /// The sum of their changed keys.
-    unpersisted_key_count: usize,
+    unpersisted: Unpersisted,
+    /// Absent before rules version 4.
+    snapshot_interval: Option<u64>,
     /// Whether `unchecked` has been empty since the chain last fell behind the feed.
     has_caught_up: bool,
     halt_reason: Option<String>,
@@ -105,8 +105,8 @@ impl Progress {
             reorged_at: Instant::default(),
             finalized: None,
             pending: VecDeque::new(),
-            unpersisted: Vec::new(),
-            unpersisted_key_count: 0,
+            unpersisted: Unpersisted::default(),
+            snapshot_interval: None,
             has_caught_up: false,
             halt_reason: None,
         }
@@ -132,12 +132,12 @@ impl Progress {
         &self.pending
     }
 
-    pub fn unpersisted(&self) -> &[Arc<StateChanges>] {
+    pub fn unpersisted(&self) -> &Unpersisted {
         &self.unpersisted
     }
 
-    pub fn unpersisted_key_count(&self) -> usize {
-        self.unpersisted_key_count
+    pub fn unpersisted_mut(&mut self) -> &mut Unpersisted {
+        &mut self.unpersisted
     }
 
     pub fn has_caught_up(&self) -> bool {
@@ -191,7 +191,7 @@ impl Progress {
     pub fn reset_state(&mut self, block: FinalizedBlock) {
         self.pending.clear();
         self.replayed.clear();
-        self.mark_persisted(self.unpersisted.len());
+        self.unpersisted = Unpersisted::default();
         self.finalized = Some(block);
     }
 
@@ -211,12 +211,12 @@ impl Progress {
 
     /// Finalizes the pending blocks up to `last`, and returns the previous finalized block.
     pub fn finalize_blocks(&mut self, last: &PendingBlock, commit_height: Height) -> Option<FinalizedBlock> {
+        self.record_committed(commit_height.saturating_sub(1));
         // A block that was executed from a preview learns its base height here.
         let resume_height = self.inputs.get_input(last.number()).unwrap_or(&last.input).base_height;
         let resume_height = resume_height.or(self.finalized.as_ref().map(|block| block.resume_height)).unwrap_or(1);
         while let Some(block) = self.pending.pop_front_if(|block| block.number() <= last.number()) {
-            self.unpersisted_key_count += block.executed.changes.count_changed_keys();
-            self.unpersisted.push(block.executed.changes.clone());
+            self.unpersisted.push_changes(block.executed.changes.clone());
         }
         self.inputs.prune(last.number(), self.finalized_height);
         self.finalized.replace(FinalizedBlock { state: last.executed.state.clone(), commit_height, resume_height })
@@ -237,14 +237,25 @@ impl Progress {
         {
             block.state = state;
             // The store holds the replaced version until the next checkpoint of the chain.
-            self.unpersisted.push(Arc::default());
+            self.unpersisted.push_changes(Arc::default());
         }
     }
 
-    /// Records that the first `count` elements of [`Self::unpersisted`] are on the disk.
-    pub fn mark_persisted(&mut self, count: usize) {
-        self.unpersisted_key_count -=
-            self.unpersisted.drain(..count).map(|changes| changes.count_changed_keys()).sum::<usize>();
+    /// Records that the finalized block is still the committed one at `height`.
+    fn record_committed(&mut self, height: Height) {
+        if let (Some(interval), Some(finalized)) = (self.snapshot_interval, &self.finalized) {
+            self.unpersisted.record_committed(finalized, height, interval);
+        }
+    }
+
+    /// Returns what the next checkpoint writes, with the highest `resume_height` that the feed supports.
+    pub fn plan_checkpoint(&mut self) -> Option<DueCheckpoint> {
+        if self.has_caught_up && self.unchecked.is_empty() {
+            self.record_committed(self.finalized_height);
+        }
+        let block = self.finalized.clone()?;
+        let resume_height = self.find_resume_height().unwrap_or(block.resume_height);
+        Some(self.unpersisted.plan_checkpoint(FinalizedBlock { resume_height, ..block }))
     }
 
     /// Returns the newest record whose committed block is executed, with that block's state.
@@ -311,6 +322,8 @@ impl Progress {
     pub fn apply_base_event(&mut self, index: ChainIndex, event: &BaseEvent, now: Instant) -> bool {
         let header = &event.block.header;
         self.parameters = self.genesis_parameters.get_effective(header);
+        let policy = header.rules.version.has(Feature::CertifiedHistory).then_some(&event.block.registry.rules.history);
+        self.snapshot_interval = policy.map(|policy| policy.get_snapshot_interval(self.parameters.block_time_ms));
         let update = event.block.find_chain(index);
         let before = (self.inputs.start().number, self.inputs.get_tip(), self.records.len());
         self.inputs.apply_base_block(header, update.map_or(&[], |update| &update.inputs), now);
@@ -462,12 +475,6 @@ impl Progress {
             .get_input(number + 1)
             .filter(|input| input.base_height.is_some())
             .map(|input| input.received_at.max(self.reorged_at))
-    }
-
-    /// Returns the finalized block with the highest `resume_height` that the feed supports.
-    pub fn get_resume_point(&self) -> Option<FinalizedBlock> {
-        let block = self.finalized.clone()?;
-        Some(FinalizedBlock { resume_height: self.find_resume_height().unwrap_or(block.resume_height), ..block })
     }
 
     fn find_resume_height(&self) -> Option<Height> {

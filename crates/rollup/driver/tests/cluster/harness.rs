@@ -1,17 +1,19 @@
 //! A simulated network with two rollups, no relayer and one funded wallet.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
 use interlane_execution::abi::IGateway;
-use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
+use interlane_execution::{AccountGroup, Allocation, Receipt, UnsignedTransaction, Wallet};
 use interlane_follower::BaseClient;
-use interlane_network::Network;
+use interlane_history::{ChainHistory, FinalizedHeader};
+use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, Bytes, ChainId, Delivery, Fault, FaultRequest, GATEWAY_ADDRESS, Hash, NodeId, NodeKey,
+    Address, Amount, AssetIndex, Bytes, ChainId, Delivery, Fault, FaultRequest, Feature, GATEWAY_ADDRESS, Hash, HistoryPolicy, NodeId, NodeKey,
     QueueId, QueueKind,
 };
 use interlane_rollup::{ChainHandle, Config, RollupHandle};
@@ -19,11 +21,13 @@ use interlane_runtime::simulation::{START_TIME_MS, Simulation};
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::Refusal;
 use interlane_wire::base::PostFault;
-use interlane_wire::rollup::{GetDeliveries, QueueRange};
+use interlane_wire::rollup::{GetDeliveries, GetHistoryStatus, QueueRange};
+use interlane_wire::storage::GetBatches;
 
 pub const LEDGER: ChainId = TestNetwork::LEDGER;
 pub const SOURCE: ChainId = ChainId(LEDGER.0 + 1);
 pub const DESTINATION: ChainId = ChainId(LEDGER.0 + 2);
+pub const QUEUE: QueueId = QueueId { producer: SOURCE, consumer: DESTINATION, kind: QueueKind::Messages };
 pub const RECIPIENT: Address = Address::repeat_byte(0x77);
 pub const OPERATOR: &str = "operator-0";
 pub const VERIFIERS: [&str; 3] = ["verifier-0", "verifier-1", "verifier-2"];
@@ -70,6 +74,12 @@ pub fn run_configured_cluster(configure: impl FnOnce(&mut Config), test: impl As
     );
     config.checkpoint_interval = Duration::from_millis(500);
     configure(&mut config);
+    let rules = &mut Arc::make_mut(&mut config.genesis).registry.rules;
+    if rules.get_current_version().has(Feature::CertifiedHistory) && rules.history == HistoryPolicy::default() {
+        // The interval is rounded up to 256 base blocks.
+        rules.history.snapshot_interval_ms = 1;
+        rules.history.retention_ms = config.retention.map(|retention| retention.as_millis() as u64);
+    }
     keys.genesis.clone_from(&config.genesis);
     Simulation::run(1, |simulation| async move {
         let client = Network::from_genesis(simulation.runtime(), &keys.genesis, None);
@@ -113,6 +123,58 @@ impl Cluster {
         }
         network.listen(&format!("{host}:1")).unwrap();
         self.networks.insert(host, network);
+    }
+
+    /// Starts `hosts` with empty disks, and waits until they are ready.
+    pub async fn rebuild_hosts(&mut self, hosts: &[&'static str]) {
+        hosts.iter().for_each(|host| self.simulation.wipe_disk(host));
+        for host in hosts {
+            self.start_host(host).await;
+        }
+        self.simulation.wait_until(TIMEOUT, || hosts.iter().all(|host| self.nodes[host].check_ready().is_ok())).await;
+    }
+
+    /// Returns the history of [`SOURCE`].
+    pub fn get_history(&self, host: &str) -> ChainHistory {
+        self.get_chain(host, SOURCE).get_history().unwrap().clone()
+    }
+
+    /// Waits until `host`, which must have loaded a snapshot of [`SOURCE`], has restored all that it can.
+    pub async fn wait_for_backfill(&self, host: &str) {
+        let history = self.get_history(host);
+        assert!(history.get_import_count() > 0 || history.is_backfill_pending(), "{host} has loaded no snapshot");
+        self.simulation.wait_until(TIMEOUT, || !history.is_backfill_pending()).await;
+    }
+
+    /// Waits until the floor is above the current base block.
+    pub async fn wait_for_floor(&self) {
+        let get_header = || self.nodes[VALIDATORS[0]].get_base_finalized().header.clone();
+        let height = get_header().height;
+        self.simulation.wait_until(2 * TIMEOUT, || get_header().get_floor_height() > height).await;
+    }
+
+    /// Returns the blocks of [`SOURCE`] with `numbers`.
+    pub fn read_blocks(&self, host: &str, numbers: RangeInclusive<u64>) -> Vec<(FinalizedHeader, Vec<Receipt>)> {
+        let history = self.get_history(host);
+        let read_block = |number| {
+            (history.get_header(number).unwrap().unwrap(), history.get_block(number).unwrap().unwrap().receipts.clone())
+        };
+        numbers.map(read_block).collect()
+    }
+
+    /// Makes the storage nodes deny every batch, so that no replay is possible.
+    pub fn withhold_batches(&self) {
+        for host in VALIDATORS {
+            self.networks[host]
+                .intercept_responses::<GetBatches>(Direction::Outgoing, |_, batches| Some(vec![None; batches.len()]));
+        }
+    }
+
+    /// Makes the rollup nodes that run now answer no request for their history, so that no copy is possible.
+    pub fn withhold_history(&self) {
+        for host in ROLLUP_HOSTS {
+            self.networks[host].intercept_responses::<GetHistoryStatus>(Direction::Outgoing, |_, _| None);
+        }
     }
 
     pub fn get_chain(&self, host: &str, chain: ChainId) -> ChainHandle {

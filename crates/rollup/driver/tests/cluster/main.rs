@@ -1,6 +1,8 @@
 //! Rollup nodes with real validators, storage nodes and sequencers, in seeded simulation.
 
 mod admission;
+mod backfill_copy;
+mod backfill_replay;
 mod catching_up;
 mod client_views;
 mod clock_steps;
@@ -15,9 +17,7 @@ mod outbox;
 mod overload;
 mod recovery;
 mod relaying;
-mod resolved_proofs;
 mod restarts;
-mod retained_history;
 mod slow_node;
 mod slow_peers;
 mod snapshot_sources;
