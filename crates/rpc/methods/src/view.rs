@@ -205,7 +205,7 @@ impl View {
 #[cfg(test)]
 mod tests {
     use interlane_execution::BlockHeader;
-    use interlane_history::{HashedReceipts, History, SkippedBlock};
+    use interlane_history::{HashedReceipts, History, ReplayedBlock};
     use interlane_primitives::{Hashable, NetworkId};
     use interlane_runtime::{Runtime, RuntimeConfig};
 
@@ -225,7 +225,7 @@ mod tests {
         let spanning_query = HistoryReader::new(chain.clone());
         assert_eq!(spanning_query.find_blocks_by_hash(block.hash, 1).unwrap(), []);
         chain
-            .insert_skipped_blocks(&[SkippedBlock { block: block.clone(), outbox: Vec::new(), commitment: None }])
+            .insert_replayed_blocks(&[ReplayedBlock { block: block.clone(), outbox: Vec::new(), commitment: None }], 0, 0)
             .unwrap();
         assert_eq!(spanning_query.check_retained(1).unwrap_err().0.code(), ErrorCode::PrunedHistory as i32);
 

@@ -306,17 +306,20 @@ fn copied_blocks_are_checked_join_the_earlier_ones_and_expire_by_their_own_age()
             simulation.cut_power("node");
             let (history, chain) = open_history(&simulation.start_process("node"));
             // The peer has pruned the blocks that the node has kept.
-            let blocks = full_chain.export_blocks(chain.include_stored_blocks().unwrap(), 21_000, 5_000).unwrap();
+            let end = chain.include_stored_blocks().unwrap();
+            let blocks = full_chain.export_blocks(end, 21_000, 5_000).unwrap();
             if blocks.is_empty() {
                 break (history, chain);
             }
             let (mut false_header, mut false_record) = (blocks.clone(), blocks.clone());
             false_header[0].header.header.gas_used += 1;
             false_record[0].record = full_chain.export_blocks(2, 0, 1).unwrap().remove(0).record;
-            for altered in [false_header, false_record] {
-                assert!(matches!(chain.insert_older_blocks(&altered), Err(HistoryError::InvalidBlock { .. })));
+            let mut false_size = blocks.clone();
+            false_size[0].record = [&[u8::MAX; 4], &blocks[0].record[4..]].concat().into();
+            for altered in [false_header, false_record, false_size] {
+                assert!(matches!(chain.verify_copied_blocks(end, altered), Err(HistoryError::InvalidBlock { .. })));
             }
-            chain.insert_older_blocks(&blocks).unwrap();
+            chain.insert_copied_blocks(&chain.verify_copied_blocks(end, blocks).unwrap()).unwrap();
         };
         assert_eq!(chain.get_earliest_number(), 1);
         source.assert_blocks(&chain, 1);

@@ -8,7 +8,7 @@ use interlane_channel::{Channels, ChannelsUpdater, OutboxStore, QueueAppend};
 use interlane_execution::{
     BlockHeader, ChainBlock, IdentifiedMessage, Origin, Receipt, UnrecoveredTransaction, UnsignedTransaction, Wallet,
 };
-use interlane_history::{ChainHistory, History, SkippedBlock};
+use interlane_history::{ChainHistory, History, ReplayedBlock};
 use interlane_merkle::{compute_list_root, prove_range, verify_range};
 use interlane_primitives::{
     Address, ChainId, ChainIndex, Hash, Hashable, Message, NetworkId, QueueEntries, QueueHead, QueueId, QueueKind,
@@ -110,12 +110,14 @@ impl TestChain {
 
     /// Passes the blocks with `numbers` to `chain` in one write of a backfill.
     pub fn backfill_blocks(&self, chain: &ChainHistory, numbers: Range<usize>) {
-        chain.insert_skipped_blocks(&self.list_skipped_blocks(numbers)).unwrap();
+        let blocks = self.list_skipped_blocks(numbers);
+        let timestamp_ms = blocks.last().map_or(0, |last| last.block.header.timestamp_ms);
+        chain.insert_replayed_blocks(&blocks, 0, timestamp_ms).unwrap();
     }
 
-    pub fn list_skipped_blocks(&self, numbers: Range<usize>) -> Vec<SkippedBlock> {
+    pub fn list_skipped_blocks(&self, numbers: Range<usize>) -> Vec<ReplayedBlock> {
         let blocks = self.blocks[numbers.start - 1..numbers.end - 1].iter().cloned();
-        blocks.map(|(block, outbox)| SkippedBlock { block, outbox, commitment: None }).collect()
+        blocks.map(|(block, outbox)| ReplayedBlock { block, outbox, commitment: None }).collect()
     }
 
     /// Asserts that `chain` serves each block from `first_number` on, by number and by each of its hashes.

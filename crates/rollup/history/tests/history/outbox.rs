@@ -225,7 +225,7 @@ fn a_replay_from_an_older_snapshot_restores_every_later_proof_after_random_inter
                 let last_number = if is_complete { 16 } else { rng.random_range(number..16) };
                 for blocks in source.list_skipped_blocks(number + 1..last_number + 1).chunks(rng.random_range(1..4)) {
                     chain.prune_queue(QUEUE, first_index, 20_000).unwrap();
-                    chain.insert_retained_blocks(blocks, 1_000 * (number as u64 + 2), 20_000).unwrap();
+                    chain.insert_replayed_blocks(blocks, 1_000 * (number as u64 + 2), 20_000).unwrap();
                 }
                 simulation.cut_power("node");
                 (history, chain) = open_history(&simulation.start_process("node"));

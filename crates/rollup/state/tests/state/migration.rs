@@ -23,12 +23,11 @@ fn has_legacy_rows(node: &Node) -> bool {
 }
 
 #[test]
-fn a_state_and_its_backfill_start_migrate_once_the_disk_has_space() {
+fn a_state_beside_a_backfill_start_migrates_once_the_disk_has_space() {
     Simulation::run(1, async |simulation| {
         let mut rollup = Rollup::new();
         let node = rollup.start_node(&simulation);
         store_legacy_block(&node, &mut rollup, BACKFILL_PREFIX);
-        let start_report = rollup.state.compute_report();
         store_legacy_block(&node, &mut rollup, INDEX.0);
 
         let node = rollup.start_node(&simulation);
@@ -37,6 +36,8 @@ fn a_state_and_its_backfill_start_migrate_once_the_disk_has_space() {
         simulation.set_disk_full(HOST, false);
         assert_eq!(node.states.finish_migration().unwrap(), [INDEX]);
         node.store.migrate_states(&node.history).unwrap();
+        let migrated = node.store.read_state().unwrap();
+        assert_eq!((migrated.commit_height, migrated.resume_height), (5, 3));
         // The old rows outlast the first new checkpoint, and must not replace it.
         node.store_mixed_block(&mut rollup);
         for expects_legacy_rows in [true, false] {
@@ -46,11 +47,6 @@ fn a_state_and_its_backfill_start_migrate_once_the_disk_has_space() {
             node.store.migrate_states(&node.history).unwrap();
             assert_eq!(node.states.finish_migration().unwrap(), []);
             rollup.assert_state(&node.store.read_checked_state(&node.history).unwrap().state);
-            let start = node.store.read_backfill_start().unwrap().unwrap();
-            assert_eq!(
-                (start.state.compute_report(), start.commit_height, start.resume_height),
-                (start_report.clone(), 5, 3)
-            );
         }
     });
 }

@@ -54,27 +54,21 @@ fn entries_that_lack_a_value_or_a_code_are_refused() {
 }
 
 #[test]
-fn a_replaced_state_starts_a_backfill_and_stays_unchanged_by_it() {
+fn the_state_of_a_replay_leaves_the_chains_state_unchanged() {
     Simulation::run(1, async |simulation| {
         let mut rollup = Rollup::new();
         let node = rollup.start_new_node(&simulation);
-        node.store_mixed_block(&mut rollup);
-        let (start_report, (skipped_input, _)) = (rollup.state.compute_report(), rollup.execute_mixed_block());
-        node.store.save_backfill_start().unwrap();
+        let (skipped_input, block) = rollup.execute_mixed_block();
+        node.append_history(&block);
         node.store.replace_state(&load_entries(&node, &rollup, &rollup.written_entries).unwrap()).unwrap();
         for _ in 0..2 {
             simulation.cut_power(HOST);
             let node = rollup.start_node(&simulation);
             rollup.assert_state(&node.store.read_state().unwrap().state);
-            let start = node.store.load_copy(&node.store.read_backfill_start().unwrap().unwrap()).unwrap();
-            assert_eq!(start.state.compute_report(), start_report);
+            let start = node.store.load_genesis().unwrap();
             let replayed = start.state.execute_block(&skipped_input, &[], &rollup).unwrap().state;
             node.states.write_replay_state(replayed.compute_trie().clone()).unwrap();
             rollup.assert_state(&replayed);
         }
-        let node = rollup.start_node(&simulation);
-        node.states.remove_backfill_starts().unwrap();
-        assert!(node.store.read_backfill_start().unwrap().is_none());
-        rollup.assert_state(&node.store.read_state().unwrap().state);
     });
 }
