@@ -122,7 +122,8 @@ impl StoredReceipt<'_> {
     }
 }
 
-pub(crate) fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
+/// Returns the record of a block with `receipts`.
+pub fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
     // The encoding of a vector, in one pass over receipts that have left the CPU's cache.
     let mut bytes = encode_value(&u32::try_from(receipts.len()).expect("a header counts its receipts in 32 bits"));
     bytes.reserve(receipts.len() * TYPICAL_RECEIPT_BYTES);
@@ -134,6 +135,11 @@ pub(crate) fn encode_receipts(receipts: &[Receipt]) -> Vec<u8> {
 
 pub(crate) fn decode_receipts(record: &[u8], chain: ChainId) -> Result<Vec<Receipt>> {
     decompress_value::<Vec<StoredReceipt>>(record)?.into_iter().map(|stored| stored.into_receipt(chain)).collect()
+}
+
+/// Returns the size that the untrusted `record` claims to have once it is decompressed.
+pub(crate) fn read_decoded_size(record: &[u8]) -> u64 {
+    lz4_flex::block::uncompressed_size(record).map_or(0, |(size, _)| size as u64)
 }
 
 /// Returns roughly the bytes of memory that `receipts` occupy.

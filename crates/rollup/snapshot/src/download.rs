@@ -14,7 +14,8 @@ use interlane_history::HashedReceipts;
 use interlane_light_client::LightClient;
 use interlane_merkle::KeyPrefix;
 use interlane_network::Network;
-use interlane_primitives::{Bytes, ChainId, Commitment, Hash, Hashable, NodeId, QueueId, codec};
+use interlane_primitives::{Bytes, ChainId, Commitment, Hash, Hashable, NodeId, QueueHead, QueueId, codec};
+use interlane_runtime::Runtime;
 use interlane_state_store::Entry;
 use interlane_wire::snapshot::{
     GetManifest, MAX_REQUESTED_CODES, ManifestResponse, ManifestSelector, SnapshotPart, SnapshotProof,
@@ -181,13 +182,20 @@ impl Sources {
     }
 }
 
+impl VerifiedManifest {
+    /// Returns the least number of items that [`download_snapshot`] has.
+    pub fn count_min_items(&self) -> usize {
+        let count_segments = |(queue, head): (QueueId, QueueHead)| iter_segments(self.queue_starts()[&queue]..head.leaf_count).count();
+        1 + self.iter_queues().map(count_segments).sum::<usize>() + self.iter_chunks().count()
+    }
+}
+
 /// Runs up to `window` of `jobs` as tasks, so that they continue while the stream's consumer is busy.
-pub(crate) fn run_ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
-    sources: &Sources,
+fn run_ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
+    runtime: Runtime,
     jobs: impl Iterator<Item = F> + Send + 'static,
     window: usize,
 ) -> impl Stream<Item = T> + Send + 'static {
-    let runtime = sources.runtime().clone();
     // A task is aborted only with the process, or with this stream.
     stream::iter(jobs).map(move |job| runtime.spawn(job).abort_on_drop()).buffered(window).filter_map(|output| ready(output.ok()))
 }
@@ -210,7 +218,7 @@ fn download_state(sources: Arc<Sources>, manifest: &VerifiedManifest) -> BoxStre
         let sources = shared.clone();
         async move { sources.fetch_state_chunk(prefix, hash, None).await }
     };
-    let chunks = run_ahead(&sources, Vec::from_iter(manifest.iter_chunks()).into_iter().map(fetch_chunk), DOWNLOAD_WINDOW);
+    let chunks = run_ahead(sources.runtime().clone(), Vec::from_iter(manifest.iter_chunks()).into_iter().map(fetch_chunk), DOWNLOAD_WINDOW);
     let mut known_codes = BTreeSet::new();
     let add_codes = move |entries: Vec<Entry>| {
         let hashes = Vec::from_iter(entries.iter().filter_map(find_code_hash).filter(|&hash| known_codes.insert(hash)));
@@ -219,7 +227,7 @@ fn download_state(sources: Arc<Sources>, manifest: &VerifiedManifest) -> BoxStre
             let sources = shared.clone();
             async move { sources.fetch_codes(hashes).await.map(SnapshotItem::Code) }
         };
-        let codes = run_ahead(&sources, pages.into_iter().map(fetch_codes), DOWNLOAD_WINDOW);
+        let codes = run_ahead(sources.runtime().clone(), pages.into_iter().map(fetch_codes), DOWNLOAD_WINDOW);
         stream::iter([Ok(SnapshotItem::State(entries))]).chain(codes)
     };
     chunks.map_ok(add_codes).try_flatten().boxed()
@@ -245,6 +253,6 @@ fn download_queues(sources: Arc<Sources>, manifest: Arc<VerifiedManifest>) -> Bo
         // Usually the first chunk is the only one. The others wait for the consumer, because they can be large.
         stream::try_unfold(segment.start, fetch_next_chunk).boxed().into_future()
     };
-    let segments = run_ahead(&sources, segments.map(start_segment), DOWNLOAD_WINDOW);
+    let segments = run_ahead(sources.runtime().clone(), segments.map(start_segment), DOWNLOAD_WINDOW);
     segments.flat_map(|(first, others)| stream::iter(first).chain(others)).boxed()
 }

@@ -72,7 +72,7 @@ pub(crate) fn slice_receipt_page(receipts: &[u8], page_index: u32) -> Bytes {
 }
 
 pub(crate) fn check_receipts(header: &BlockHeader, receipts: &HashedReceipts) -> Result<(), SnapshotError> {
-    (receipts.compute_root() == header.receipts_root).then_some(()).ok_or(SnapshotError::InvalidReceipts(header.number))
+    receipts.matches_header(header).then_some(()).ok_or(SnapshotError::InvalidReceipts(header.number))
 }
 
 /// Returns the receipts in the untrusted `bytes`, if they are those of the block with `header`.

@@ -14,7 +14,6 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
 use crate::damage::ReadFailureHandler;
-use crate::{KeyRange, StateEntries};
 
 /// The suffix is the version of the stored format.
 const KEYSPACE_NAME: &str = "contract-code-v1";
@@ -68,12 +67,6 @@ impl CodeTable {
         self.write_codes(written.iter().map(|(&key, code)| Ok((key, code.clone()))))?;
         self.deployed.lock().retain(|key, _| !written.contains_key(key));
         Ok(())
-    }
-
-    /// Returns the chain's stored code in `range`, as entries of a snapshot.
-    pub fn scan_entries(&self, index: ChainIndex, range: &KeyRange) -> StateEntries {
-        let rows = self.keyspace.scan_range(build_row_key(index, &range.start)..build_row_key(index, &range.end));
-        Box::new(rows.map(|row| row.map(|(key, code)| (key.slice(size_of::<ChainIndex>()..), code))))
     }
 
     pub fn read_code(&self, index: ChainIndex, hash: &Hash) -> Option<Bytes> {
