@@ -25,7 +25,7 @@ use std::time::Duration;
 use interlane_execution::ExecutionError;
 use interlane_history::{History, HistoryError};
 use interlane_mempool::ChainPool;
-use interlane_primitives::{ChainIndex, Commitment};
+use interlane_primitives::Commitment;
 pub(crate) use interlane_rollup_state::FinalizedBlock;
 use tokio::sync::Notify;
 use tracing::error;

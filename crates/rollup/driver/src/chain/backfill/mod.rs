@@ -13,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join, join_all};
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
@@ -80,7 +81,7 @@ impl Backfill {
             drop(receiver.wait_for(|&state| state > CopyState::Running).await);
             tokio::select! {
                 biased;
-                Ok(_) = receiver.wait_for(|&state| state == CopyState::Sufficient) => {}
+                true = receiver.wait_for(|&state| state == CopyState::Sufficient).map(|result| result.is_ok()) => {}
                 () = self.replay_until_final() => {}
             }
             self.finish_backfill(import_count).await;

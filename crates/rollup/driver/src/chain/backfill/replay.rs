@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use futures::future::join_all;
+use interlane_execution::ChainState;
 use interlane_follower::FetchError;
 use interlane_history::{BlockCommitment, HistoryError, ReplayedBlock};
 use interlane_primitives::{ChainIndex, SnapshotId};
@@ -210,7 +211,7 @@ impl Backfill {
             let Some(index) = blocks.iter().rposition(|replayed| replayed.commitment.is_some()) else { continue };
             let is_done = blocks[index].block.header.number >= last_number;
             if is_done || index + 1 >= BLOCKS_PER_WRITE {
-                self.write_blocks(blocks.drain(..=index).collect(), &replay).await?;
+                self.write_blocks(blocks.drain(..=index).collect(), replay.state.clone()).await?;
             }
             if is_done {
                 info!(chain = %self.history.chain_id(), first_number, last_number, "replayed the history");
@@ -219,9 +220,9 @@ impl Backfill {
         }
     }
 
-    /// Also stores the state of `replay`, so that its changes can leave memory.
-    async fn write_blocks(&self, blocks: Vec<ReplayedBlock>, replay: &Replay) -> Result<(), StorageError> {
-        let (history, states, state) = (self.history.clone(), self.node.states.clone(), replay.state.clone());
+    /// Also stores the replayed `state`, so that its changes can leave memory.
+    async fn write_blocks(&self, blocks: Vec<ReplayedBlock>, state: ChainState) -> Result<(), StorageError> {
+        let (history, states) = (self.history.clone(), self.node.states.clone());
         let (min_timestamp_ms, timestamp_ms) =
             (self.get_min_timestamp_ms(), self.node.base.get_finalized().header.timestamp_ms);
         let write_all = move || {
