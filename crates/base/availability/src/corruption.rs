@@ -52,6 +52,9 @@ pub(crate) fn start_scans(node: &Arc<StorageNode>) {
     let (runtime, interval) = (node.runtime(), Duration::from_millis(node.config.scan_interval_ms));
     runtime.spawn(scan_batches(node.clone(), SegmentScan::new(runtime, &node.batches.log, "batches", interval)));
     runtime.spawn(scan_chunks(node.clone(), Scan::new(runtime, "snapshots", interval.max(MIN_CHUNK_SCAN_INTERVAL))));
+    let (store, scan) =
+        (node.certified.clone(), Scan::new(runtime, "certified-snapshots", interval.max(MIN_CHUNK_SCAN_INTERVAL)));
+    runtime.spawn(async move { store.scan_files(scan).await });
 }
 
 async fn scan_batches(node: Arc<StorageNode>, mut scan: SegmentScan) {

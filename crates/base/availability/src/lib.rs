@@ -14,6 +14,7 @@ mod older_snapshots;
 mod repair;
 mod retention;
 mod server;
+mod snapshot_pull;
 mod snapshot_repair;
 mod snapshot_store;
 mod unexpired_batches;
@@ -108,6 +109,8 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(gap::track_pruning_nodes(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
     runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
+    interlane_snapshot::serve_snapshots(network, node.certified.clone());
+    runtime.spawn(snapshot_pull::pull_snapshots(node.clone()));
     corruption::start_scans(&node);
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree, QueueId,
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree,
+    QueueId,
 };
 
 use crate::Refusal;
@@ -169,4 +170,3 @@ pub struct QueueRange {
     pub start: u64,
     pub end: u64,
 }
-

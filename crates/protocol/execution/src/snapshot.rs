@@ -172,7 +172,11 @@ pub fn summarize_checkpoint(checkpoint: &[u8]) -> Result<CheckpointSummary, Deco
     let Checkpoint { header, old_totals, releases } = codec::decode_versioned(CHECKPOINT_VERSION, checkpoint)?;
     let flows = Flows { old_totals, releases };
     let flow_hash = flows.compute_hash();
-    Ok(CheckpointSummary { header, flow_hash, release_log: flows.releases.map(|releases| releases.log).unwrap_or_default() })
+    Ok(CheckpointSummary {
+        header,
+        flow_hash,
+        release_log: flows.releases.map(|releases| releases.log).unwrap_or_default(),
+    })
 }
 
 /// Returns the hash of the code that the trie entry names, if it names one.

@@ -25,7 +25,9 @@ use tracing::debug;
 use crate::parts::{MAX_RECEIPT_PAGES, RECEIPT_PAGE_BYTES};
 use crate::queue_chunk::{QueuePart, iter_segments};
 use crate::sources::{IDLE_TIMEOUT, list_routes};
-use crate::{Manifest, QueueChunk, SnapshotError, Sources, VerifiedManifest, verify_codes, verify_receipts, verify_state_chunk};
+use crate::{
+    Manifest, QueueChunk, SnapshotError, Sources, VerifiedManifest, verify_codes, verify_receipts, verify_state_chunk,
+};
 
 /// Chunks that a download requests or holds at one time. Each takes about 8 MB, and at most 32.
 const DOWNLOAD_WINDOW: usize = 12;
@@ -53,7 +55,10 @@ impl ProvedManifest {
     /// Checks the untrusted `manifest` against the finalized commitment in `proof`.
     pub fn verify(light_client: &LightClient, manifest: Manifest, proof: SnapshotProof) -> Result<Self, SnapshotError> {
         light_client.verify_finality(&proof.finality)?.verify_record(&proof.record)?;
-        Ok(Self { manifest: Arc::new(manifest.verify(light_client.network_id(), &proof.record.record.commitment)?), proof })
+        Ok(Self {
+            manifest: Arc::new(manifest.verify(light_client.network_id(), &proof.record.record.commitment)?),
+            proof,
+        })
     }
 }
 
@@ -83,14 +88,20 @@ pub async fn fetch_proved_manifests(
 ) -> Vec<(NodeId, ProvedManifest)> {
     let light_client = light_client.clone();
     let verify = move |manifest, proof: Option<SnapshotProof>| {
-        let proved = ProvedManifest::verify(&light_client, manifest, proof.ok_or(SnapshotError::InvalidManifest("it has no proof"))?)?;
+        let proved = ProvedManifest::verify(
+            &light_client,
+            manifest,
+            proof.ok_or(SnapshotError::InvalidManifest("it has no proof"))?,
+        )?;
         let commitment = proved.manifest.commitment();
         let is_match = match selector {
             ManifestSelector::NewestAbove(number) => commitment.block_number > number,
             ManifestSelector::Hash(hash) => proved.manifest.manifest().compute_hash() == hash,
             ManifestSelector::Block(number) => commitment.block_number == number,
         };
-        (is_match && commitment.chain == chain).then_some(proved).ok_or(SnapshotError::InvalidManifest("it is not the requested one"))
+        (is_match && commitment.chain == chain)
+            .then_some(proved)
+            .ok_or(SnapshotError::InvalidManifest("it is not the requested one"))
     };
     collect_manifests(network, peers, GetManifest { chain, selector }, grace_period, verify).await
 }
@@ -112,7 +123,8 @@ async fn collect_manifests<T: Send + 'static>(
         let result = fetch.await.inspect_err(|error| debug!(%peer, chain = %request.chain, %error, "got no manifest"));
         result.ok().map(|manifest| (peer, manifest))
     };
-    let mut manifests = FuturesUnordered::from_iter(list_routes(network, peers).into_iter().map(fetch_manifest)).filter_map(ready);
+    let mut manifests =
+        FuturesUnordered::from_iter(list_routes(network, peers).into_iter().map(fetch_manifest)).filter_map(ready);
     let Some(first) = manifests.next().await else { return Vec::new() };
     stream::iter([first]).chain(manifests.take_until(runtime.sleep(grace_period))).collect().await
 }
@@ -129,7 +141,8 @@ impl Sources {
         if hash.is_zero() {
             return Ok(Vec::new());
         }
-        let describe_part = |base_number| SnapshotPart::State { key: *prefix.first_key(), depth: prefix.depth() as u8, base_number };
+        let describe_part =
+            |base_number| SnapshotPart::State { key: *prefix.first_key(), depth: prefix.depth() as u8, base_number };
         if let Some((number, base)) = base {
             let verify = move |bytes: Bytes| verify_state_chunk(prefix, hash, &base, &bytes);
             match self.fetch_part(describe_part(Some(number)), verify).await {
@@ -185,7 +198,8 @@ impl Sources {
 impl VerifiedManifest {
     /// Returns the least number of items that [`download_snapshot`] has.
     pub fn count_min_items(&self) -> usize {
-        let count_segments = |(queue, head): (QueueId, QueueHead)| iter_segments(self.queue_starts()[&queue]..head.leaf_count).count();
+        let count_segments =
+            |(queue, head): (QueueId, QueueHead)| iter_segments(self.queue_starts()[&queue]..head.leaf_count).count();
         1 + self.iter_queues().map(count_segments).sum::<usize>() + self.iter_chunks().count()
     }
 }
@@ -197,7 +211,10 @@ fn run_ahead<T: Send + 'static, F: Future<Output = T> + Send + 'static>(
     window: usize,
 ) -> impl Stream<Item = T> + Send + 'static {
     // A task is aborted only with the process, or with this stream.
-    stream::iter(jobs).map(move |job| runtime.spawn(job).abort_on_drop()).buffered(window).filter_map(|output| ready(output.ok()))
+    stream::iter(jobs)
+        .map(move |job| runtime.spawn(job).abort_on_drop())
+        .buffered(window)
+        .filter_map(|output| ready(output.ok()))
 }
 
 /// Returns all of the snapshot with `manifest` as verified items, up to the first error. Its memory is bounded, apart from
@@ -207,18 +224,26 @@ pub fn download_snapshot(
     manifest: Arc<VerifiedManifest>,
 ) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
     let (receipt_sources, header) = (sources.clone(), *manifest.header());
-    let receipts = stream::once(async move { receipt_sources.fetch_receipts(header).await.map(SnapshotItem::Receipts) });
+    let receipts =
+        stream::once(async move { receipt_sources.fetch_receipts(header).await.map(SnapshotItem::Receipts) });
     // The small parts come first, so that a source which lacks them wastes no long download.
     receipts.chain(download_queues(sources.clone(), manifest.clone())).chain(download_state(sources, &manifest)).boxed()
 }
 
-fn download_state(sources: Arc<Sources>, manifest: &VerifiedManifest) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
+fn download_state(
+    sources: Arc<Sources>,
+    manifest: &VerifiedManifest,
+) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
     let shared = sources.clone();
     let fetch_chunk = move |(prefix, hash)| {
         let sources = shared.clone();
         async move { sources.fetch_state_chunk(prefix, hash, None).await }
     };
-    let chunks = run_ahead(sources.runtime().clone(), Vec::from_iter(manifest.iter_chunks()).into_iter().map(fetch_chunk), DOWNLOAD_WINDOW);
+    let chunks = run_ahead(
+        sources.runtime().clone(),
+        Vec::from_iter(manifest.iter_chunks()).into_iter().map(fetch_chunk),
+        DOWNLOAD_WINDOW,
+    );
     let mut known_codes = BTreeSet::new();
     let add_codes = move |entries: Vec<Entry>| {
         let hashes = Vec::from_iter(entries.iter().filter_map(find_code_hash).filter(|&hash| known_codes.insert(hash)));
@@ -233,9 +258,15 @@ fn download_state(sources: Arc<Sources>, manifest: &VerifiedManifest) -> BoxStre
     chunks.map_ok(add_codes).try_flatten().boxed()
 }
 
-fn download_queues(sources: Arc<Sources>, manifest: Arc<VerifiedManifest>) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
-    let queues = Vec::from_iter(manifest.iter_queues().map(|(queue, head)| (queue, manifest.queue_starts()[&queue]..head.leaf_count)));
-    let segments = queues.into_iter().flat_map(|(queue, indexes)| iter_segments(indexes).map(move |segment| (queue, segment)));
+fn download_queues(
+    sources: Arc<Sources>,
+    manifest: Arc<VerifiedManifest>,
+) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
+    let queues = Vec::from_iter(
+        manifest.iter_queues().map(|(queue, head)| (queue, manifest.queue_starts()[&queue]..head.leaf_count)),
+    );
+    let segments =
+        queues.into_iter().flat_map(|(queue, indexes)| iter_segments(indexes).map(move |segment| (queue, segment)));
     let shared = sources.clone();
     let start_segment = move |(queue, segment): (QueueId, Range<u64>)| {
         let (sources, manifest) = (shared.clone(), manifest.clone());

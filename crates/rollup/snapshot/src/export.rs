@@ -38,7 +38,9 @@ impl Export {
         let manifest = Manifest {
             checkpoint: block.state.encode_checkpoint(),
             channels: channels.iter_channels().map(|(index, channel)| (index, channel.clone())).collect(),
-            queue_starts: iter_queues(channels).map(|(queue, head)| (queue, find_start(queue).min(head.leaf_count))).collect(),
+            queue_starts: iter_queues(channels)
+                .map(|(queue, head)| (queue, find_start(queue).min(head.leaf_count)))
+                .collect(),
             state_chunks: state.subtrees().iter().map(describe_chunk).collect(),
         };
         let manifest = manifest.verify(channels.network_id(), &block.state.compute_report().commitment)?;

@@ -79,8 +79,12 @@ impl Import {
             SnapshotItem::Queue(QueueChunk { entries: chunk, release_nodes }) => {
                 self.release_nodes.extend(release_nodes);
                 match (self.queues.get_mut(&chunk.queue).map(|queue| &mut queue.entries), chunk) {
-                    (Some(QueueEntries::Messages(all)), QueueSnapshot { entries: QueueEntries::Messages(new), .. }) => all.extend(new),
-                    (Some(QueueEntries::Returns(all)), QueueSnapshot { entries: QueueEntries::Returns(new), .. }) => all.extend(new),
+                    (Some(QueueEntries::Messages(all)), QueueSnapshot { entries: QueueEntries::Messages(new), .. }) => {
+                        all.extend(new)
+                    }
+                    (Some(QueueEntries::Returns(all)), QueueSnapshot { entries: QueueEntries::Returns(new), .. }) => {
+                        all.extend(new)
+                    }
                     (_, chunk) => drop(self.queues.insert(chunk.queue, chunk)),
                 }
             }

@@ -25,7 +25,8 @@ pub(crate) fn encode_state_entries(entries: &[Entry]) -> Bytes {
 
 /// Returns the answer to a request for state entries or changes, which are `None` if they are too many or unknown.
 pub(crate) fn encode_state_response(entries: Option<Vec<Entry>>) -> Result<Bytes, SnapshotError> {
-    let refuse = || format!("the subtree has more than {MAX_RESPONSE_ENTRIES} entries, or its changes are not recorded");
+    let refuse =
+        || format!("the subtree has more than {MAX_RESPONSE_ENTRIES} entries, or its changes are not recorded");
     Ok(encode_state_entries(&entries.ok_or_else(|| Refusal::NotFound(refuse()))?))
 }
 
@@ -35,7 +36,12 @@ pub(crate) fn hash_entries(prefix: KeyPrefix, entries: &[Entry]) -> Hash {
 
 /// Applies the untrusted changes in `bytes` to the sorted `base`, and returns the result if it is the subtree at `prefix` with
 /// `hash`. A whole chunk is the changes to an empty `base`.
-pub fn verify_state_chunk(prefix: KeyPrefix, hash: Hash, base: &[Entry], bytes: &[u8]) -> Result<Vec<Entry>, SnapshotError> {
+pub fn verify_state_chunk(
+    prefix: KeyPrefix,
+    hash: Hash,
+    base: &[Entry],
+    bytes: &[u8],
+) -> Result<Vec<Entry>, SnapshotError> {
     let changes = (bytes.len() <= MAX_RESPONSE_ENTRIES * MAX_ENTRY_BYTES).then(|| decode_entries(bytes)).flatten();
     let changes = changes.filter(|changes| prefix.select_entries(changes).len() == changes.len());
     let entries = changes.map(|changes| apply_changes(base, &changes));

@@ -8,7 +8,9 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{OutboxStore, compute_leaves};
 use interlane_history::{ChainHistory, QueueSnapshot, ReleaseNodes};
-use interlane_merkle::{ProofError, compute_proved_nodes, count_trailing_nodes, prove_leaves, prove_range, verify_range};
+use interlane_merkle::{
+    ProofError, compute_proved_nodes, count_trailing_nodes, prove_leaves, prove_range, verify_range,
+};
 use interlane_primitives::{Bytes, Hash, Hashable, QueueEntries, QueueId, codec};
 use interlane_wire::Refusal;
 
@@ -93,11 +95,13 @@ pub(crate) fn read_queue_part(
     let read_node = |queue| move |position| history.read_node(queue, position).ok()?;
     let mut peaks = prove_range(leaf_count, start..start + entries.len() as u64, read_node(queue))?;
     let queue_nodes = peaks.split_off(start.count_ones() as usize);
-    let (indexes, release_count) = (Vec::from_iter(entries.iter_release_indexes()), manifest.release_log().leaf_count());
+    let (indexes, release_count) =
+        (Vec::from_iter(entries.iter_release_indexes()), manifest.release_log().leaf_count());
     let (mut release_nodes, mut trailing_nodes) = (Vec::new(), Vec::new());
     if let Some(&last_index) = indexes.last() {
         release_nodes = prove_leaves(release_count, &indexes, read_node(QueueId::for_release_log(queue.producer)))?;
-        trailing_nodes = release_nodes.split_off(release_nodes.len() - count_trailing_nodes(release_count, last_index)?);
+        trailing_nodes =
+            release_nodes.split_off(release_nodes.len() - count_trailing_nodes(release_count, last_index)?);
     }
     let content = codec::encode(&Content { entries: QueueSnapshot { queue, start, peaks, entries }, release_nodes });
     Ok(QueuePart { link: Link { queue_nodes, release_nodes: trailing_nodes }, content: content.into() })
@@ -121,7 +125,8 @@ impl QueuePart {
             return Err(refuse("it is too large"));
         }
         let (consumer_index, record) = manifest.find_channel(queue.consumer).ok_or(refuse("the channel is unused"))?;
-        let (Content { entries: chunk, release_nodes }, head) = (codec::decode(&self.content)?, record.get_head(queue.kind));
+        let (Content { entries: chunk, release_nodes }, head) =
+            (codec::decode(&self.content)?, record.get_head(queue.kind));
         let (start, entry_count) = (chunk.start, chunk.entries.len());
         let end = start.saturating_add(entry_count as u64);
         if chunk.queue != queue || chunk.entries.kind() != queue.kind || !(start..end).contains(&index) {
@@ -140,10 +145,13 @@ impl QueuePart {
 
         let releases = chunk.entries.iter_releases(consumer_index, start);
         let leaves = Vec::from_iter(releases.map(|(index, release)| (index, release.compute_hash())));
-        let (expected, proof) = (manifest.release_log().compute_head(), [&release_nodes[..], &self.link.release_nodes].concat());
+        let (expected, proof) =
+            (manifest.release_log().compute_head(), [&release_nodes[..], &self.link.release_nodes].concat());
         let release_nodes = match leaves.last() {
             None if proof.is_empty() => ReleaseNodes::new(),
-            Some(&(last_index, _)) if count_trailing_nodes(expected.leaf_count, last_index)? == self.link.release_nodes.len() => {
+            Some(&(last_index, _))
+                if count_trailing_nodes(expected.leaf_count, last_index)? == self.link.release_nodes.len() =>
+            {
                 let (actual, nodes) = compute_proved_nodes(expected.leaf_count, &leaves, &proof)?;
                 if actual != expected {
                     return Err(ProofError::RootMismatch { expected: expected.root, actual: actual.root }.into());

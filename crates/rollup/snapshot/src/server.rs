@@ -34,7 +34,8 @@ struct Server {
 /// Adds `provider` to those that answer on `network`.
 pub fn serve_snapshots(network: &Network, provider: Arc<dyn SnapshotProvider>) {
     let permits = PeerPermits::new(MAX_READ_COUNT, MAX_READ_COUNT);
-    let server = network.get_or_create_service(|| Arc::new(Server { network: network.clone(), providers: RwLock::default(), permits }));
+    let server = network
+        .get_or_create_service(|| Arc::new(Server { network: network.clone(), providers: RwLock::default(), permits }));
     let mut providers = server.providers.write();
     if providers.is_empty() {
         let shared = server.clone();
@@ -58,10 +59,13 @@ impl Server {
     }
 
     async fn read_part(self: Arc<Self>, peer: NodeId, request: GetSnapshotPart) -> Result<Bytes, Refusal> {
-        let (_permit, providers) = (self.permits.acquire_permit(&self.network, peer).await, self.providers.read().clone());
+        let (_permit, providers) =
+            (self.permits.acquire_permit(&self.network, peer).await, self.providers.read().clone());
         let read_part = move || {
             let first_result = providers[0].read_part(peer, &request);
-            providers[1..].iter().fold(first_result, |result, other| result.or_else(|_| other.read_part(peer, &request)))
+            providers[1..]
+                .iter()
+                .fold(first_result, |result, other| result.or_else(|_| other.read_part(peer, &request)))
         };
         let part = self.network.runtime().run_blocking(read_part).await?;
         metrics::counter!("interlane_snapshot_sent_bytes_total").increment(part.len() as u64);

@@ -45,7 +45,8 @@ impl Pacer {
 
     fn record_response(&self, now: Instant, byte_count: usize) -> Instant {
         let mut next_request_at = self.next_request_at.lock();
-        *next_request_at = now.max(*next_request_at) + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
+        *next_request_at =
+            now.max(*next_request_at) + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
         *next_request_at
     }
 }
@@ -90,7 +91,13 @@ impl Sources {
     pub fn new(network: &Network, commitment: &Commitment, peers: &[NodeId]) -> Self {
         let create_source = |peer| Source { peer, failure_count: 0, open_count: 0, latency: None };
         let sources = Vec::from_iter(list_routes(network, peers).into_iter().map(create_source)).into();
-        Self { network: network.clone(), chain: commitment.chain, block_number: commitment.block_number, sources, pacer: None }
+        Self {
+            network: network.clone(),
+            chain: commitment.chain,
+            block_number: commitment.block_number,
+            sources,
+            pacer: None,
+        }
     }
 
     pub(crate) fn with_pacer(self, pacer: Arc<Pacer>) -> Self {
@@ -183,7 +190,9 @@ fn is_transient(error: &SnapshotError) -> bool {
     matches!(
         error,
         SnapshotError::Network(
-            NetworkError::Disconnected { .. } | NetworkError::QueueFull { .. } | NetworkError::Refused(Refusal::Unavailable(_))
+            NetworkError::Disconnected { .. }
+                | NetworkError::QueueFull { .. }
+                | NetworkError::Refused(Refusal::Unavailable(_))
         )
     )
 }

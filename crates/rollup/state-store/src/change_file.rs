@@ -52,9 +52,7 @@ pub fn merge_change_lists<I: Iterator<Item = io::Result<Entry>>>(
         (Ok(left), Ok(right)) => compare_state_keys(&left.0.0, &right.0.0).then(left.1.cmp(&right.1)).is_lt(),
         _ => left.is_err(),
     });
-    let has_equal_key = |left: &io::Result<Entry>, right: &io::Result<Entry>| {
-        matches!((left, right), (Ok(left), Ok(right)) if left.0 == right.0)
-    };
+    let has_equal_key = |left: &io::Result<Entry>, right: &io::Result<Entry>| matches!((left, right), (Ok(left), Ok(right)) if left.0 == right.0);
     merged.map_ok(|(entry, _)| entry).dedup_by(has_equal_key)
 }
 
@@ -95,7 +93,8 @@ impl ChangeFile {
         let file = directory.open_file(name).ok()?;
         let index_end = file.get_length().ok()?.checked_sub(LENGTH_BYTES)?;
         let index_length = u64::from_le_bytes(*file.read_at(index_end, LENGTH_BYTES as usize).ok()?.first_chunk()?);
-        let blocks = decode_with_checksum(&file.read_at(index_end.checked_sub(index_length)?, index_length as usize).ok()?)?;
+        let blocks =
+            decode_with_checksum(&file.read_at(index_end.checked_sub(index_length)?, index_length as usize).ok()?)?;
         Some(Self { numbers, name: name.into(), blocks, directory })
     }
 

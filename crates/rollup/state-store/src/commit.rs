@@ -149,10 +149,19 @@ impl Writer {
         } else {
             StoredVersion::new(&self.files, generation, snapshot, false)
         };
-        let previous_number = self.states.get(id).filter(|_| !is_new_generation).and_then(|state| state.change_log.number);
+        let previous_number =
+            self.states.get(id).filter(|_| !is_new_generation).and_then(|state| state.change_log.number);
         Ok((
             PreparedCheckpoint { base, forks, last_keys, head, is_new_generation },
-            StateChanges { generation, root, previous_number, number: *number, records, has_all_records: is_new_generation, shards },
+            StateChanges {
+                generation,
+                root,
+                previous_number,
+                number: *number,
+                records,
+                has_all_records: is_new_generation,
+                shards,
+            },
         ))
     }
 
@@ -168,13 +177,23 @@ impl Writer {
         manifest.map_or(Ok(()), |manifest| self.write_manifest(manifest))
     }
 
-    fn apply_checkpoint(&mut self, id: StateId, trie: &StateTrie, prepared: PreparedCheckpoint, changes: &StateChanges, position: LogPosition) {
+    fn apply_checkpoint(
+        &mut self,
+        id: StateId,
+        trie: &StateTrie,
+        prepared: PreparedCheckpoint,
+        changes: &StateChanges,
+        position: LogPosition,
+    ) {
         let PreparedCheckpoint { base, forks, last_keys, head, is_new_generation } = prepared;
         if is_new_generation {
             base.is_uncommitted.store(false, Relaxed);
             let (earlier_versions, change_log) = Default::default();
             self.remove_state(id);
-            self.states.insert(id, State { head: base, root: trie.root(), records_position: position, earlier_versions, change_log });
+            self.states.insert(
+                id,
+                State { head: base, root: trie.root(), records_position: position, earlier_versions, change_log },
+            );
         }
         let state = self.states.get_mut(&id).expect("the state exists or was inserted");
         state.root = trie.root();

@@ -51,7 +51,9 @@ pub fn iter_entries(bytes: &[u8]) -> impl Iterator<Item = Entry> {
 pub fn decode_entries(bytes: &[u8]) -> Option<Vec<Entry>> {
     let (mut entries, mut length) = (Vec::<Entry>::with_capacity(bytes.len() / MIN_ENTRY_BYTES), 0);
     for (key, encoded) in iter_encoded(bytes) {
-        if encoded.len() > MAX_ENTRY_BYTES || entries.last().is_some_and(|(last, _)| compare_state_keys(last, key).is_ge()) {
+        if encoded.len() > MAX_ENTRY_BYTES
+            || entries.last().is_some_and(|(last, _)| compare_state_keys(last, key).is_ge())
+        {
             return None;
         }
         entries.push((*key, decode_value(encoded)));

@@ -42,8 +42,10 @@ impl StateStore {
 fn list_subtrees(snapshot: &Snapshot, trie: &StateTrie, max_entries: usize) -> io::Result<Vec<(KeyPrefix, Hash)>> {
     let (mut subtrees, mut stack) = (Vec::new(), vec![KeyPrefix::ROOT]);
     while let Some(prefix) = stack.pop() {
-        let (root, shard) = (trie.read_subtree_roots(&[prefix])?[0], &snapshot.shards[snapshot.find_shard(prefix.first_key())]);
-        let byte_count = shard.runs.iter().map(|run| run.count_memory_bytes()).sum::<usize>() + shard.file.get_length() as usize;
+        let (root, shard) =
+            (trie.read_subtree_roots(&[prefix])?[0], &snapshot.shards[snapshot.find_shard(prefix.first_key())]);
+        let byte_count =
+            shard.runs.iter().map(|run| run.count_memory_bytes()).sum::<usize>() + shard.file.get_length() as usize;
         let should_split = !(root.is_leaf || root.hash.is_zero())
             && (shard.file.prefix.depth() > prefix.depth()
                 || (byte_count / MIN_ENTRY_BYTES > max_entries
@@ -77,7 +79,12 @@ impl StateExport {
 
     /// Returns the current value of each key with `prefix` that has changed since version `base_number`, and maybe of other
     /// keys. Returns `None` if the changes are not recorded from there, or are more than `max_count`. It reads no shard.
-    pub fn read_changes(&self, base_number: u64, prefix: KeyPrefix, max_count: usize) -> io::Result<Option<Vec<Entry>>> {
+    pub fn read_changes(
+        &self,
+        base_number: u64,
+        prefix: KeyPrefix,
+        max_count: usize,
+    ) -> io::Result<Option<Vec<Entry>>> {
         if self.change_files.first().is_none_or(|file| file.numbers.start > base_number) {
             return Ok(None);
         }

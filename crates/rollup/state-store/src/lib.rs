@@ -41,7 +41,9 @@ mod sweep;
 
 pub use commit::Checkpoint;
 pub use config::StateStoreConfig;
-pub use encoding::{Entry, MAX_ENTRY_BYTES, apply_changes, compute_changes, decode_entries, encode_entries, merge_changes};
+pub use encoding::{
+    Entry, MAX_ENTRY_BYTES, apply_changes, compute_changes, decode_entries, encode_entries, merge_changes,
+};
 pub use export::StateExport;
 pub use load::StateLoader;
 pub use partition::split_into_shards;

@@ -139,7 +139,10 @@ fn replay_log(
     let shard_indexes: HashMap<FileId, usize> =
         shards.iter().map(|shard| shard.shard.file.reference.id).zip(0..).collect();
     let open_state = |generation| {
-        (generation, RecoveredState { change_log: ChangeLog::open(files, file_names, generation), ..Default::default() })
+        (
+            generation,
+            RecoveredState { change_log: ChangeLog::open(files, file_names, generation), ..Default::default() },
+        )
     };
     let mut states: HashMap<_, _> = manifest.states.values().map(|state| open_state(state.generation)).collect();
     files.next_job_id.store(manifest.next_job_id, Relaxed);

@@ -135,7 +135,8 @@ impl NodeStore {
     pub fn record_metrics(&self) {
         let statistics = self.engine.get_statistics();
         gauge!("interlane_state_memory_bytes").set(self.count_memory_bytes() as f64);
-        gauge!("interlane_state_disk_bytes").set((statistics.shard_bytes + statistics.log_bytes + statistics.change_bytes) as f64);
+        gauge!("interlane_state_disk_bytes")
+            .set((statistics.shard_bytes + statistics.log_bytes + statistics.change_bytes) as f64);
         counter!("interlane_state_reads_total").absolute(statistics.read_count);
         counter!("interlane_state_written_bytes_total").absolute(statistics.written_bytes);
     }

@@ -225,7 +225,11 @@ mod tests {
         let spanning_query = HistoryReader::new(chain.clone());
         assert_eq!(spanning_query.find_blocks_by_hash(block.hash, 1).unwrap(), []);
         chain
-            .insert_replayed_blocks(&[ReplayedBlock { block: block.clone(), outbox: Vec::new(), commitment: None }], 0, 0)
+            .insert_replayed_blocks(
+                &[ReplayedBlock { block: block.clone(), outbox: Vec::new(), commitment: None }],
+                0,
+                0,
+            )
             .unwrap();
         assert_eq!(spanning_query.check_retained(1).unwrap_err().0.code(), ErrorCode::PrunedHistory as i32);
 

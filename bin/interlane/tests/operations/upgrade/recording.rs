@@ -47,8 +47,7 @@ async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRe
     // Every call adds 1 to storage slot 0, and logs an event with the topic 1.
     let init_code = bytes!("6c5f546001015f5560015f5fa1005f52600d6013f3");
     let contract = client.deploy_contract(&wallet, payment.destination, init_code).await.unwrap();
-    let call =
-        TransactionRequest { chain: payment.destination, to: Some(contract), ..Default::default() };
+    let call = TransactionRequest { chain: payment.destination, to: Some(contract), ..Default::default() };
     assert!(
         client.execute_transaction(&client.sign_transaction(&wallet, call).await.unwrap()).await.unwrap().is_success
     );
@@ -81,9 +80,22 @@ async fn create_pruned_history(client: &Client, payment: &SendRequest) -> BTreeM
     }
     // The gateway reverts an unknown call, and no hash covers the revert data.
     let (chain, to) = (payment.source, Some(GATEWAY_ADDRESS));
-    let nonce = call_method(&client.network().rollups[1].rpc_urls[0], "eth_getTransactionCount", &[json!(wallet.address()), json!("pending")]).await;
+    let nonce = call_method(
+        &client.network().rollups[1].rpc_urls[0],
+        "eth_getTransactionCount",
+        &[json!(wallet.address()), json!("pending")],
+    )
+    .await;
     let nonce = serde_json::from_value::<U64>(nonce).unwrap().to();
-    let call = UnsignedTransaction { chain, nonce, gas_limit: 100_000, fee_cap: 1_000_000, to, input: bytes!("01020304"), ..Default::default() };
+    let call = UnsignedTransaction {
+        chain,
+        nonce,
+        gas_limit: 100_000,
+        fee_cap: 1_000_000,
+        to,
+        input: bytes!("01020304"),
+        ..Default::default()
+    };
     let raw = json!(hex::encode_prefixed(wallet.sign_transaction(call)));
     call_method(&client.network().rollups[1].rpc_urls[0], "eth_sendRawTransaction", &[raw]).await;
     // The newest snapshots then skip all of these blocks.
@@ -114,7 +126,9 @@ async fn record_node_answers(recording: &mut Recording, url: &str, contract: Add
     record_answer(state_answers, url, "eth_getBlockByNumber", &[latest, json!(false)]).await;
     record_answer(state_answers, url, "interlane_getSupply", &[]).await;
     let last_number = record_answer(state_answers, url, "eth_blockNumber", &[]).await;
-    for number in pruned_number.map_or(0, |number| number + 1)..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>() {
+    for number in
+        pruned_number.map_or(0, |number| number + 1)..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>()
+    {
         let block =
             record_answer(history_answers, url, "eth_getBlockByNumber", &[json!(U64::from(number)), json!(true)]).await;
         for transaction in block["transactions"].as_array().unwrap() {

@@ -35,6 +35,7 @@ use revm::interpreter::interpreter::EthInterpreter;
 
 use self::database::StateDatabase;
 use self::gateway_state::GatewayState;
+use self::halt_reason::describe_halt_reason;
 use self::handler::ChainHandler;
 use self::message_fee::PaidFee;
 use self::message_state::{MessageState, has_message_state, read_callback_costs, replace_message_state};
@@ -48,7 +49,6 @@ use crate::executor::BlockItem;
 use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
-use self::halt_reason::describe_halt_reason;
 use crate::{
     BlockHeader, ChainState, ExecutionError, IdentifiedMessage, MAX_REVERT_DATA_BYTES, Origin, Receipt, StateChanges,
     compute_issuance_hash,

@@ -185,7 +185,8 @@ impl ChainDriver {
     /// backfill reaches it. Without a floor or a governed retention, nothing more is pruned.
     fn must_replay(&self) -> bool {
         let has_history = self.chain.read_progress().get_finalized_number() > 0;
-        let may_prune = self.node.get_floor_height() > 0 || self.node.get_registry().rules.history.retention_ms.is_some();
+        let may_prune =
+            self.node.get_floor_height() > 0 || self.node.get_registry().rules.history.retention_ms.is_some();
         has_history && may_prune && self.node.config.retention.is_none()
     }
 

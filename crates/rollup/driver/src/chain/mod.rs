@@ -90,7 +90,8 @@ pub(crate) struct ChainDriver {
 
 impl ChainDriver {
     pub fn new(dependencies: DriverDependencies) -> Self {
-        let DriverDependencies { node, chain, pool, batches, proofs, snapshots, reports, history, limits } = dependencies;
+        let DriverDependencies { node, chain, pool, batches, proofs, snapshots, reports, history, limits } =
+            dependencies;
         Self { node, chain, pool, batches, proofs, snapshots, reports, history, limits, removal: Notify::new() }
     }
 

@@ -8,8 +8,8 @@ use interlane_execution::{ChainState, ExecutedBlock, MAX_UNHASHED_BLOCKS};
 use interlane_follower::BaseEvent;
 use interlane_mempool::{CapacityEstimator, ChainLoad};
 use interlane_primitives::{
-    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Feature, Height, Inclusion, InputCursor, NodeId,
-    Parameters, SlotInput,
+    BlockRef, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Feature, Height, Inclusion, InputCursor,
+    NodeId, Parameters, SlotInput,
 };
 use interlane_runtime::Instant;
 use itertools::Itertools;

@@ -160,12 +160,18 @@ mod tests {
             (SyncState::ReplayTooSlow, [OPTIONAL_SNAPSHOT, OPTIONAL_SNAPSHOT, CHECKED_REPLAY, CHECKED_REPLAY]),
             (SyncState::SnapshotTried, [FULL_REPLAY; 4]),
             (SyncState::ReplayFinished, [ExecuteLive, CHECKED_REPLAY, ExecuteLive, CHECKED_REPLAY]),
-            (SyncState::ReplayFailed(MissingData, recent), [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay]),
+            (
+                SyncState::ReplayFailed(MissingData, recent),
+                [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay],
+            ),
             (
                 SyncState::ReplayFailed(UnreachableBatch, recent),
                 [OPTIONAL_SNAPSHOT, OPTIONAL_SNAPSHOT, ExecuteLive, RetryReplay],
             ),
-            (SyncState::ReplayFailed(UnreachableBatch, old), [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay]),
+            (
+                SyncState::ReplayFailed(UnreachableBatch, old),
+                [OPTIONAL_SNAPSHOT, REQUIRED_SNAPSHOT, ExecuteLive, RetryReplay],
+            ),
             (SyncState::SourcesExhausted(recent), [ExecuteLive, RetryReplay, ExecuteLive, RetryReplay]),
         ];
         for (state, expected) in table {

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::StreamExt;
 use futures::future::join;
 use interlane_availability::{
-    EXTRA_CHUNK_COUNT, count_distinct_chunks, fetch_older_snapshot_listing, fetch_snapshot_listing, find_max_chunk_count,
+    EXTRA_CHUNK_COUNT, count_distinct_chunks, fetch_older_snapshot_listing, fetch_snapshot_listing,
+    find_max_chunk_count,
 };
 use interlane_primitives::{ChainIndex, NodeId};
 use interlane_wire::base::ChainFilter;
@@ -39,9 +40,11 @@ pub(crate) async fn list_snapshots(node: &NodeContext, chain: &ChainTracker) -> 
         return (Vec::new(), true);
     }
     let (network, group, index) = (&node.network, chain.get_storage_group(), usize::from(chain.index().0));
-    let (older, newest) =
-        join(fetch_older_snapshot_listing(network, &group, chain.id()), fetch_snapshot_listing(network, &group, chain.id()))
-            .await;
+    let (older, newest) = join(
+        fetch_older_snapshot_listing(network, &group, chain.id()),
+        fetch_snapshot_listing(network, &group, chain.id()),
+    )
+    .await;
     let (is_complete, snapshots) =
         (older.is_complete && newest.is_complete, Vec::from_iter(older.snapshots.into_iter().chain(newest.snapshots)));
     let current = &node.get_registry().chains[index];

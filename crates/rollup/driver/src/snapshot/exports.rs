@@ -63,7 +63,9 @@ impl Exports {
     fn insert_lease(&mut self, peer: NodeId, export: Arc<Export>, proof: Option<SnapshotProof>, now: Instant) {
         let own = self.leases.entry(peer).or_default();
         own.retain(|lease| get_number(&lease.export) != get_number(&export));
-        if let Some(index) = (0..own.len()).min_by_key(|&index| own[index].expires_at).filter(|_| own.len() == MAX_LEASES_PER_PEER) {
+        if let Some(index) =
+            (0..own.len()).min_by_key(|&index| own[index].expires_at).filter(|_| own.len() == MAX_LEASES_PER_PEER)
+        {
             own.remove(index);
         }
         own.push(Lease { export, proof, expires_at: now + LEASE_DURATION });
@@ -108,7 +110,8 @@ impl SnapshotService {
         let get_start = |queue: QueueId| {
             let mut records = block.state.channels().iter_records().map(|(_, record)| record);
             let record = records.find(|record| omits_resolved && record.peer == queue.consumer);
-            let resolved_count = record.map_or(0, |record| self.consumed.get_resolved_count(queue, record.consumed_returns));
+            let resolved_count =
+                record.map_or(0, |record| self.consumed.get_resolved_count(queue, record.consumed_returns));
             // The proof that a later message executed starts at the last return before it.
             resolved_count.saturating_sub(u64::from(queue.kind == QueueKind::Returns))
         };
@@ -124,7 +127,8 @@ impl SnapshotService {
         // At most one export waits for that lock, so that a flood of requests cannot starve the checkpoints.
         let _permit = self.export_permits.acquire_permit(&self.node.network, peer).await;
         let (_guard, service) = (self.node.checkpoints.write_lock.lock().await, self.clone());
-        let exported = self.node.runtime.run_blocking(move || service.export_stored_block(is_selected, omits_resolved)).await?;
+        let exported =
+            self.node.runtime.run_blocking(move || service.export_stored_block(is_selected, omits_resolved)).await?;
         exported.ok_or_else(|| Refusal::NotFound(format!("chain {} has stored another block", self.chain.id())))
     }
 
@@ -134,7 +138,8 @@ impl SnapshotService {
         let export = match pinned {
             Some(export) => export,
             None => {
-                let (export, _) = self.lock_and_export(peer, move |stored| stored == number && number > 0, false).await?;
+                let (export, _) =
+                    self.lock_and_export(peer, move |stored| stored == number && number > 0, false).await?;
                 self.exports.lock().insert_lease(peer, export.clone(), None, self.node.runtime.now());
                 export
             }
@@ -144,13 +149,17 @@ impl SnapshotService {
 
     /// Exports the last checkpoint, if it is above block `above_number`.
     async fn open_newest(self: &Arc<Self>, peer: NodeId, above_number: u64) -> Result<ManifestResponse, Refusal> {
-        let respond = |export: &Export, proof| ManifestResponse { manifest: export.manifest().manifest().encode(), proof };
+        let respond =
+            |export: &Export, proof| ManifestResponse { manifest: export.manifest().manifest().encode(), proof };
         // All callers of a replica count as one peer, and must not end each other's downloads.
-        if let Some([_, newest]) = self.exports.lock().leases.get(&peer).map(Vec::as_slice).filter(|_| self.node.is_replica()) {
+        if let Some([_, newest]) =
+            self.exports.lock().leases.get(&peer).map(Vec::as_slice).filter(|_| self.node.is_replica())
+        {
             return Ok(respond(&newest.export, newest.proof.clone()));
         }
         let state = self.chain.read_progress().finalized().map(|block| block.state.clone());
-        let consumers = state.iter().flat_map(|state| state.channels().iter_records()).map(|(_, record)| record.peer).collect();
+        let consumers =
+            state.iter().flat_map(|state| state.channels().iter_records()).map(|(_, record)| record.peer).collect();
         drop(state);
         self.consumed.refresh_counts(consumers, MAX_COUNT_AGE).await;
         let (export, FinalizedBlock { commit_height, resume_height, .. }) =
@@ -193,21 +202,35 @@ impl SnapshotProvider for Exporter {
         true
     }
 
-    fn get_manifest(&self, peer: NodeId, GetManifest { chain, selector }: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, Refusal>> {
+    fn get_manifest(
+        &self,
+        peer: NodeId,
+        GetManifest { chain, selector }: GetManifest,
+    ) -> BoxFuture<'_, Result<ManifestResponse, Refusal>> {
         let open_export = async move {
-            let (peer, snapshots) = (self.identify_peer(peer)?, self.0.require_chain(chain)?.services().snapshots.clone());
+            let (peer, snapshots) =
+                (self.identify_peer(peer)?, self.0.require_chain(chain)?.services().snapshots.clone());
             match selector {
                 ManifestSelector::NewestAbove(number) => snapshots.open_newest(peer, number).await,
                 ManifestSelector::Block(number) => snapshots.open_block(peer, number).await,
-                ManifestSelector::Hash(_) => Err(Refusal::NotFound("only storage nodes have certified snapshots".into())),
+                ManifestSelector::Hash(_) => {
+                    Err(Refusal::NotFound("only storage nodes have certified snapshots".into()))
+                }
             }
         };
         open_export.boxed()
     }
 
-    fn read_part(&self, peer: NodeId, &GetSnapshotPart { chain, block_number, ref part }: &GetSnapshotPart) -> Result<Bytes, SnapshotError> {
+    fn read_part(
+        &self,
+        peer: NodeId,
+        &GetSnapshotPart { chain, block_number, ref part }: &GetSnapshotPart,
+    ) -> Result<Bytes, SnapshotError> {
         let (peer, handle) = (self.identify_peer(peer)?, self.0.require_chain(chain)?);
-        let export = handle.services().snapshots.exports.lock().renew_lease(peer, block_number, self.0.context.runtime.now());
-        export.ok_or_else(|| Refusal::NotFound(format!("block {block_number} of chain {chain} is not exported")))?.read_part(part)
+        let export =
+            handle.services().snapshots.exports.lock().renew_lease(peer, block_number, self.0.context.runtime.now());
+        export
+            .ok_or_else(|| Refusal::NotFound(format!("block {block_number} of chain {chain} is not exported")))?
+            .read_part(part)
     }
 }

@@ -20,14 +20,17 @@ pub(crate) async fn maintain_exports(node: Arc<Node>) {
         }
         for handle in handles {
             let certified_number = table.get_snapshots(handle.index()).last().map_or(0, |id| id.block_number);
-            let exported_numbers = handle.services().snapshots.exports.lock().release_unused(certified_number, context.runtime.now());
+            let exported_numbers =
+                handle.services().snapshots.exports.lock().release_unused(certified_number, context.runtime.now());
             // Before that, the rules and the verifiers may be old ones.
             if handle.check_ready().is_err() {
                 continue;
             }
-            let is_recorded = handle.tracker().is_verifier() && context.base.get_head().header.rules.version.has(Feature::CertifiedHistory);
+            let is_recorded = handle.tracker().is_verifier()
+                && context.base.get_head().header.rules.version.has(Feature::CertifiedHistory);
             let store = handle.tracker().store().clone();
-            let retain_changes = move || store.retain_changes(is_recorded.then_some(certified_number), &exported_numbers);
+            let retain_changes =
+                move || store.retain_changes(is_recorded.then_some(certified_number), &exported_numbers);
             if let Err(error) = context.runtime.run_blocking(retain_changes).await {
                 warn!(chain = %handle.id(), %error, "failed to merge the changes since the last snapshot");
             }

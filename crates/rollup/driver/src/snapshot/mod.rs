@@ -36,7 +36,21 @@ pub(crate) struct SnapshotService {
 }
 
 impl SnapshotService {
-    pub fn new(node: Arc<NodeContext>, chain: Arc<ChainTracker>, proofs: Arc<ProofService>, consumed: Arc<ConsumedCounts>, export_permits: Arc<PeerPermits>) -> Self {
-        Self { node, chain, proofs, consumed, export_permits, exports: Mutex::default(), failure_counts: Mutex::default() }
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        proofs: Arc<ProofService>,
+        consumed: Arc<ConsumedCounts>,
+        export_permits: Arc<PeerPermits>,
+    ) -> Self {
+        Self {
+            node,
+            chain,
+            proofs,
+            consumed,
+            export_permits,
+            exports: Mutex::default(),
+            failure_counts: Mutex::default(),
+        }
     }
 }

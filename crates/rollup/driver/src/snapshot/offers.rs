@@ -46,14 +46,18 @@ impl Download<'_> {
     /// Returns how many periods like the last one the download still needs.
     fn measure_progress(&mut self) -> f64 {
         let previous_count = std::mem::replace(&mut self.measured_count, self.item_count.load(Relaxed));
-        self.expected_count.saturating_sub(self.measured_count).max(1) as f64 / (self.measured_count - previous_count) as f64
+        self.expected_count.saturating_sub(self.measured_count).max(1) as f64
+            / (self.measured_count - previous_count) as f64
     }
 }
 
 impl SnapshotService {
     fn list_members(&self) -> Vec<NodeId> {
         let registry = self.node.get_registry();
-        registry.find_snapshot_group(self.chain.index()).map(|group| registry.get_members(NodeGroup::Storage(group)).to_vec()).unwrap_or_default()
+        registry
+            .find_snapshot_group(self.chain.index())
+            .map(|group| registry.get_members(NodeGroup::Storage(group)).to_vec())
+            .unwrap_or_default()
     }
 
     /// The chain's own nodes export nothing for replicas.
@@ -63,15 +67,22 @@ impl SnapshotService {
         chain_nodes.chain(self.list_members()).collect()
     }
 
-    async fn fetch_manifests(&self, peers: &[NodeId], selector: ManifestSelector, grace_period: Duration) -> Vec<(NodeId, ProvedManifest)> {
+    async fn fetch_manifests(
+        &self,
+        peers: &[NodeId],
+        selector: ManifestSelector,
+        grace_period: Duration,
+    ) -> Vec<(NodeId, ProvedManifest)> {
         let (network, light_client) = (&self.node.network, self.node.base_client.light_client());
         fetch_proved_manifests(network, light_client, peers, self.chain.id(), selector, grace_period).await
     }
 
     /// Returns the certified snapshot `id`.
     pub(crate) async fn fetch_manifest(&self, id: &SnapshotId) -> Result<SnapshotOffer, SnapshotError> {
-        let mut found = self.fetch_manifests(&self.list_members(), ManifestSelector::Hash(id.manifest_hash), Duration::ZERO).await;
-        let (peer, mut proved) = found.pop().ok_or(SnapshotError::NoSource { chain: self.chain.id(), block_number: id.block_number })?;
+        let mut found =
+            self.fetch_manifests(&self.list_members(), ManifestSelector::Hash(id.manifest_hash), Duration::ZERO).await;
+        let (peer, mut proved) =
+            found.pop().ok_or(SnapshotError::NoSource { chain: self.chain.id(), block_number: id.block_number })?;
         proved.proof.resume_height = id.base_height + 1;
         Ok(SnapshotOffer { proved, peer, search: None })
     }
@@ -80,7 +91,9 @@ impl SnapshotService {
         let header = self.node.base.get_finalized().header.clone();
         header.rules.version.has(Feature::CertifiedHistory).then_some(())?;
         let (_, table) = self.node.base_client.fetch_history(header.height).await.ok()?;
-        self.fetch_manifest(table.get_snapshots(self.chain.index()).last().filter(|id| id.block_number > above_number)?).await.ok()
+        self.fetch_manifest(table.get_snapshots(self.chain.index()).last().filter(|id| id.block_number > above_number)?)
+            .await
+            .ok()
     }
 
     /// Returns the newest snapshot above block `above_number` that omits only consumed entries. Sources that have failed come
@@ -89,7 +102,12 @@ impl SnapshotService {
         self.find_offer(above_number, peer_timeout, None).await
     }
 
-    async fn find_offer(&self, above_number: u64, peer_timeout: Duration, excluded_peer: Option<NodeId>) -> Option<SnapshotOffer> {
+    async fn find_offer(
+        &self,
+        above_number: u64,
+        peer_timeout: Duration,
+        excluded_peer: Option<NodeId>,
+    ) -> Option<SnapshotOffer> {
         let peers = Vec::from_iter(self.list_sources().into_iter().filter(|&peer| Some(peer) != excluded_peer));
         let manifests = self.fetch_manifests(&peers, ManifestSelector::NewestAbove(above_number), peer_timeout);
         let (manifests, certified) = join(manifests, self.fetch_newest_certified(above_number)).await;
@@ -99,23 +117,33 @@ impl SnapshotService {
             ChainIndex::LEDGER => interlane_primitives::get_fault_tolerance(spec.verifiers.len()) + 1,
             _ => spec.threshold.into(),
         };
-        let claims = manifests.iter().filter(|(peer, _)| spec.verifiers.contains(peer)).map(|(_, proved)| &*proved.manifest);
-        let certified_starts = certified.as_ref().map(|offer| offer.proved.manifest.queue_starts().clone()).unwrap_or_default();
+        let claims =
+            manifests.iter().filter(|(peer, _)| spec.verifiers.contains(peer)).map(|(_, proved)| &*proved.manifest);
+        let certified_starts =
+            certified.as_ref().map(|offer| offer.proved.manifest.queue_starts().clone()).unwrap_or_default();
         let get_consumed_count = |queue: QueueId| {
             let known_count = self.consumed.get_count(queue).max(certified_starts.get(&queue).copied().unwrap_or(0));
             known_count.max(find_credible_start(queue, claims.clone(), credible_count))
         };
 
-        let offers = manifests.iter().map(|(peer, proved)| SnapshotOffer { proved: proved.clone(), peer: *peer, search });
-        let mut offers = Vec::from_iter(certified.map(|offer| SnapshotOffer { search, ..offer }).into_iter().chain(offers));
-        offers.retain(|offer| self.chain.read_progress().find_committed_state(offer.proved.manifest.commitment()).is_none());
+        let offers =
+            manifests.iter().map(|(peer, proved)| SnapshotOffer { proved: proved.clone(), peer: *peer, search });
+        let mut offers =
+            Vec::from_iter(certified.map(|offer| SnapshotOffer { search, ..offer }).into_iter().chain(offers));
+        offers.retain(|offer| {
+            self.chain.read_progress().find_committed_state(offer.proved.manifest.commitment()).is_none()
+        });
         let get_failure_count = |peer| self.failure_counts.lock().get(&peer).copied().unwrap_or(0);
         offers.sort_by_key(|offer| (get_failure_count(offer.peer), Reverse(offer.proved.manifest.header().number)));
         let started_at = self.node.runtime.now();
         for offer in offers {
             let list_unproved = || {
                 let starts = offer.proved.manifest.queue_starts().iter();
-                BTreeSet::from_iter(starts.filter(|(queue, start)| **start > get_consumed_count(**queue)).map(|(queue, _)| queue.consumer))
+                BTreeSet::from_iter(
+                    starts
+                        .filter(|(queue, start)| **start > get_consumed_count(**queue))
+                        .map(|(queue, _)| queue.consumer),
+                )
             };
             // The consumer's node that answers can be slightly behind the one that the source has asked.
             for delay in [Duration::ZERO, RETRY_DELAY, MAX_CHAIN_LAG] {
@@ -135,12 +163,17 @@ impl SnapshotService {
         None
     }
 
-    fn start_download(&self, SnapshotOffer { proved: ProvedManifest { manifest, proof }, peer, .. }: SnapshotOffer) -> Download<'_> {
+    fn start_download(
+        &self,
+        SnapshotOffer { proved: ProvedManifest { manifest, proof }, peer, .. }: SnapshotOffer,
+    ) -> Download<'_> {
         let sources = Arc::new(Sources::new(&self.node.network, manifest.commitment(), &self.list_sources()));
         let (item_count, expected_count) = (Arc::new(AtomicUsize::new(0)), manifest.count_min_items());
         let counter = item_count.clone();
         let items = download_snapshot(sources, manifest.clone()).inspect(move |_| _ = counter.fetch_add(1, Relaxed));
-        let result = Import::new(self.chain.store().clone(), manifest).load_items(&self.node.runtime, items, proof.resume_height).boxed();
+        let result = Import::new(self.chain.store().clone(), manifest)
+            .load_items(&self.node.runtime, items, proof.resume_height)
+            .boxed();
         Download { peer, result, item_count, measured_count: 0, expected_count }
     }
 

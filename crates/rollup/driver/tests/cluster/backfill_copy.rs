@@ -139,8 +139,17 @@ fn a_node_without_retention_copies_what_is_below_the_floor() {
 
 #[test]
 fn lost_answers_and_short_or_empty_pages_do_not_end_a_backfill() {
-    let faults: [fn(&mut Vec<EncodedBlock>) -> bool; 3] =
-        [|_| false, |blocks| { blocks.truncate(4); true }, |blocks| { blocks.clear(); true }];
+    let faults: [fn(&mut Vec<EncodedBlock>) -> bool; 3] = [
+        |_| false,
+        |blocks| {
+            blocks.truncate(4);
+            true
+        },
+        |blocks| {
+            blocks.clear();
+            true
+        },
+    ];
     for apply_fault in faults {
         run_configured_cluster(prefer_snapshots, async |mut cluster| {
             let expected = resolve_messages_without_replay(&mut cluster).await;
@@ -150,7 +159,8 @@ fn lost_answers_and_short_or_empty_pages_do_not_end_a_backfill() {
                 let (network, runtime) = (&cluster.networks[host], runtime.clone());
                 network.intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
                     let mut blocks = codec::decode(&page).unwrap();
-                    ((index > 0 && runtime.now() > end_time) || apply_fault(&mut blocks)).then(|| codec::encode(&blocks).into())
+                    ((index > 0 && runtime.now() > end_time) || apply_fault(&mut blocks))
+                        .then(|| codec::encode(&blocks).into())
                 });
                 // Only the faulty first verifier claims that it has nothing more.
                 network.intercept_responses::<GetHistoryStatus>(Direction::Outgoing, move |_, status| {
@@ -235,19 +245,24 @@ async fn forge_revert_data(cluster: &mut Cluster) -> (u64, interlane_primitives:
 #[test]
 fn altered_revert_data_is_not_copied() {
     // Before rules version 4 no hash covers it, so a threshold of verifiers must confirm it.
-    for (configure, needs_threshold) in [(prefer_snapshots as fn(&mut _), false), (prefer_snapshots_under_version_3, true)] {
+    for (configure, needs_threshold) in
+        [(prefer_snapshots as fn(&mut _), false), (prefer_snapshots_under_version_3, true)]
+    {
         run_configured_cluster(configure, async |mut cluster| {
             let (number, false_record) = forge_revert_data(&mut cluster).await;
             let expected = read_all_blocks(&cluster, OPERATOR);
             cluster.withhold_batches();
             alter_pages(&cluster, VERIFIERS[0], move |blocks| {
-                let is_altered = |block: &&mut EncodedBlock| block.header.header.chain == SOURCE && block.header.header.number == number;
+                let is_altered = |block: &&mut EncodedBlock| {
+                    block.header.header.chain == SOURCE && block.header.header.number == number
+                };
                 blocks.iter_mut().filter(is_altered).for_each(|block| block.record = false_record.clone());
             });
             cluster.networks[VERIFIERS[0]].intercept_responses::<GetBlockSummaries>(Direction::Outgoing, |_, _| None);
             VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
             cluster.rebuild_hosts(&[OPERATOR]).await;
-            for (host, has_block) in [(None, false), (Some(VERIFIERS[1]), !needs_threshold), (Some(VERIFIERS[2]), true)] {
+            for (host, has_block) in [(None, false), (Some(VERIFIERS[1]), !needs_threshold), (Some(VERIFIERS[2]), true)]
+            {
                 if let Some(host) = host {
                     cluster.start_host(host).await;
                 }
@@ -267,10 +282,16 @@ fn a_false_commitment_of_the_only_peer_is_not_copied() {
             let commitments = blocks.iter_mut().filter_map(|block| block.header.commitment.as_mut());
             commitments.for_each(|commitment| commitment.state_root = Hash::ZERO);
         });
-        cluster.networks[VERIFIERS[0]].intercept_responses::<GetBlockSummaries>(Direction::Outgoing, |_, mut summaries| {
-            summaries.iter_mut().filter_map(|summary| summary.commitment.as_mut()).for_each(|pair| pair.0 = Hash::ZERO);
-            Some(summaries)
-        });
+        cluster.networks[VERIFIERS[0]].intercept_responses::<GetBlockSummaries>(
+            Direction::Outgoing,
+            |_, mut summaries| {
+                summaries
+                    .iter_mut()
+                    .filter_map(|summary| summary.commitment.as_mut())
+                    .for_each(|pair| pair.0 = Hash::ZERO);
+                Some(summaries)
+            },
+        );
         VERIFIERS[1..].iter().for_each(|host| cluster.simulation.kill_process(host));
         rebuild_and_backfill(&mut cluster, OPERATOR).await;
         assert!(read_all_blocks(&cluster, OPERATOR) == expected);
@@ -307,7 +328,10 @@ fn a_rebuilt_node_neither_copies_nor_replays_what_was_resolved_before_its_retent
             rebuild_and_backfill(&mut cluster, OPERATOR).await;
             let request_count = count_requests::<GetBatches>(&cluster.networks[OPERATOR]);
             cluster.sleep_ms(8_000).await;
-            assert_eq!((get_first_index(&cluster, OPERATOR), request_count.load(Ordering::Relaxed)), (MESSAGE_COUNT, 0));
+            assert_eq!(
+                (get_first_index(&cluster, OPERATOR), request_count.load(Ordering::Relaxed)),
+                (MESSAGE_COUNT, 0)
+            );
         },
     );
 }

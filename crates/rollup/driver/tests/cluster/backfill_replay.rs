@@ -15,7 +15,9 @@ use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
 use interlane_wire::storage::GetBatches;
 
-use crate::backfill_copy::{assert_provable_messages, get_first_index, prefer_snapshots, read_all_blocks, resolve_messages};
+use crate::backfill_copy::{
+    assert_provable_messages, get_first_index, prefer_snapshots, read_all_blocks, resolve_messages,
+};
 use crate::harness::*;
 use crate::outbox::post_change;
 use crate::traffic::count_requests;
@@ -128,7 +130,8 @@ async fn produce_retained_block(cluster: &mut Cluster) -> u64 {
 #[test]
 fn the_retained_history_survives_a_rebuild_of_every_storage_node_and_then_of_every_rollup_node() {
     let configure = |config: &mut interlane_rollup::Config| {
-        (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_millis(2 * RETENTION_MS)));
+        (config.max_replay_duration, config.retention) =
+            (Duration::ZERO, Some(Duration::from_millis(2 * RETENTION_MS)));
     };
     run_configured_cluster(configure, async |mut cluster| {
         send_slow_payments(&mut cluster, RETENTION_MS).await;

@@ -13,8 +13,8 @@ use interlane_follower::BaseClient;
 use interlane_history::{ChainHistory, FinalizedHeader};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    Address, Amount, AssetIndex, Bytes, ChainId, Delivery, Fault, FaultRequest, Feature, GATEWAY_ADDRESS, Hash, HistoryPolicy, NodeId, NodeKey,
-    QueueId, QueueKind,
+    Address, Amount, AssetIndex, Bytes, ChainId, Delivery, Fault, FaultRequest, Feature, GATEWAY_ADDRESS, Hash,
+    HistoryPolicy, NodeId, NodeKey, QueueId, QueueKind,
 };
 use interlane_rollup::{ChainHandle, Config, RollupHandle};
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};

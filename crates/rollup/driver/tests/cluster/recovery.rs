@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use interlane_execution::derive_account_key;
 use interlane_history::ChainHistory;
 use interlane_network::Direction;
-use interlane_wire::rollup::SubscribeSnapshot;
+use interlane_wire::snapshot::GetSnapshotPart;
 use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
@@ -84,14 +84,14 @@ fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
             cluster.start_host(VERIFIERS[0]).await;
             let snapshot_count = Arc::new(AtomicUsize::new(0));
             let counter = snapshot_count.clone();
-            cluster.networks[VERIFIERS[0]].intercept_responses::<SubscribeSnapshot>(
+            cluster.networks[VERIFIERS[0]].intercept_responses::<GetSnapshotPart>(
                 Direction::Incoming,
                 move |_, chunk| {
                     let mut bytes = chunk.to_vec();
                     if let Some(offset) = bytes.windows(16).position(|key| key == &derive_account_key(RECIPIENT)[8..24])
                         && counter.fetch_add(1, Ordering::Relaxed) < 2
                     {
-                        // Compression leaves the key as a literal. With another key, the recipient has no balance.
+                        // With another key, the recipient has no balance.
                         bytes[offset] ^= 1;
                     }
                     Some(bytes.into())
@@ -199,9 +199,9 @@ fn empty_disk_skips_a_long_history_without_trying_to_replay_it() {
         |config| config.max_replay_duration = std::time::Duration::from_secs(2),
         async |mut cluster| {
             restart_without_history(&mut cluster).await;
-            let snapshot_count = count_requests::<SubscribeSnapshot>(&cluster.networks[VERIFIERS[0]]);
+            let snapshot_count = count_requests::<GetSnapshotPart>(&cluster.networks[VERIFIERS[0]]);
             cluster.networks[VERIFIERS[0]].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
-                assert_eq!(snapshot_count.load(Ordering::Relaxed), 1, "batches were requested before a snapshot");
+                assert!(snapshot_count.load(Ordering::Relaxed) > 0, "batches were requested before a snapshot");
                 Some(request)
             });
             cluster.assert_first_balance(VERIFIERS[0], 400).await;

@@ -1,19 +1,60 @@
-//! Snapshots that are large enough to be uploaded incrementally.
+//! Snapshots from correct nodes: what they transfer, what they hold, and what they cost their sources.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use alloy_primitives::{U256, hex};
 use alloy_sol_types::SolCall;
 use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
-use interlane_primitives::{Address, GATEWAY_ADDRESS};
-use interlane_wire::rollup::SubscribeSnapshot;
+use interlane_follower::BaseClient;
+use interlane_network::{Direction, Network};
+use interlane_primitives::{Address, ChainIndex, GATEWAY_ADDRESS, SnapshotId};
+use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestSelector, SnapshotPart};
 
 use crate::harness::*;
 
 /// Initialization code that sets the slots 1 to 512 to their own numbers.
 const FILL_STORAGE: [u8; 16] = hex!("610200 5b 808055 60019003 80 600357 00");
 const CONTRACT_COUNT: u64 = 160;
+
+impl Cluster {
+    /// Waits until the newest certified snapshot of [`SOURCE`] has all blocks that `host` has executed.
+    pub async fn wait_for_certificate(&self, host: &str) -> SnapshotId {
+        self.sleep_ms(1_000).await;
+        let number = self.get_chain(host, SOURCE).get_finalized_state().unwrap().header().number;
+        let client = BaseClient::new(&self.client, &self.keys.genesis).unwrap();
+        for _ in 0..TIMEOUT.as_secs() {
+            match client.fetch_history(0).await.unwrap().1.get_snapshots(ChainIndex(1)).last() {
+                Some(id) if id.block_number >= number => return *id,
+                _ => self.sleep_ms(1_000).await,
+            }
+        }
+        panic!("block {number} got no certificate within {TIMEOUT:?}");
+    }
+
+    async fn deploy_storage_contracts(&self, nonces: std::ops::Range<u64>) {
+        for nonce in nonces {
+            let (gas_limit, input) = (12_000_000, FILL_STORAGE.to_vec().into());
+            let call = UnsignedTransaction { chain: SOURCE, nonce, gas_limit, to: None, input, ..Default::default() };
+            let transaction = self.wallet.sign_transaction(call);
+            self.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
+            self.sleep_ms(20).await;
+        }
+    }
+}
+
+/// Counts the bytes of the snapshot parts that `network` receives.
+pub fn count_received_bytes(network: &Network) -> Arc<AtomicUsize> {
+    let byte_count = Arc::new(AtomicUsize::new(0));
+    let counter = byte_count.clone();
+    network.intercept_responses::<GetSnapshotPart>(Direction::Incoming, move |_, part| {
+        counter.fetch_add(part.len(), Relaxed);
+        Some(part)
+    });
+    byte_count
+}
 
 #[test]
 fn rollup_is_rebuilt_from_incremental_snapshots() {
@@ -29,34 +70,23 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
     run_configured_cluster(
         |config| (config.retention, config.state_memory_bytes) = (Some(Duration::from_secs(2)), state_memory_bytes),
         async |mut cluster| {
-            let fetch_chunk_hashes = async |cluster: &Cluster| {
-                let member = &cluster.keys.genesis.validators[..1];
-                let mut listed =
-                    interlane_availability::list_snapshots(&cluster.client, member, SOURCE).await.into_iter();
-                let verifier = cluster.get_node_id(VERIFIERS[0]);
-                listed.find(|descriptor| descriptor.signature.signer == verifier).unwrap().value.chunk_hashes
-            };
-            let mut previous_hashes = Vec::new();
-            for nonce in 0..CONTRACT_COUNT {
-                if nonce >= CONTRACT_COUNT - 3 {
-                    cluster.sleep_ms(3_000).await;
-                    previous_hashes = fetch_chunk_hashes(&cluster).await;
-                }
-                let transaction = cluster.wallet.sign_transaction(UnsignedTransaction {
-                    chain: SOURCE,
-                    nonce,
-                    gas_limit: 12_000_000,
-                    to: None,
-                    value: U256::ZERO,
-                    input: FILL_STORAGE.to_vec().into(),
-                    ..Default::default()
-                });
-                cluster.get_chain(OPERATOR, SOURCE).submit_transactions(vec![transaction]).await.remove(0).unwrap();
-                cluster.sleep_ms(20).await;
+            cluster.deploy_storage_contracts(0..CONTRACT_COUNT - 2).await;
+            cluster.wait_for_certificate(OPERATOR).await;
+            let byte_count = count_received_bytes(&cluster.networks[VALIDATORS[0]]);
+            cluster.deploy_storage_contracts(CONTRACT_COUNT - 2..CONTRACT_COUNT - 1).await;
+            cluster.sleep_ms(2_000).await;
+            for host in VERIFIERS {
+                cluster.simulation.cut_power(host);
+                cluster.start_host(host).await;
             }
-            cluster.sleep_ms(25_000).await;
-            let hashes = fetch_chunk_hashes(&cluster).await;
-            assert!(hashes != previous_hashes && hashes.iter().any(|hash| previous_hashes.contains(hash)));
+            cluster.deploy_storage_contracts(CONTRACT_COUNT - 1..CONTRACT_COUNT).await;
+            cluster.wait_for_certificate(OPERATOR).await;
+            cluster.wait_for_floor().await;
+            let changed_key_count = 2 * 512;
+            assert!(
+                (33 * changed_key_count..40 * changed_key_count).contains(&byte_count.load(Relaxed)),
+                "{byte_count:?}"
+            );
 
             ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
             cluster.start_host(OPERATOR).await;
@@ -76,27 +106,46 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
 }
 
 #[test]
-fn one_peer_cannot_queue_many_exports() {
+fn a_registered_peer_pins_at_most_two_exports_until_they_are_idle() {
     run_cluster(async |mut cluster| {
-        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
-        let exporter = cluster.get_node_id(VERIFIERS[0]);
-        let hosts = [[OPERATOR; 10].as_slice(), &[VERIFIERS[1]]].concat();
-        let subscribe = |host: &&str| cluster.networks[host].subscribe(exporter, &SubscribeSnapshot(SOURCE));
-        cluster.simulation.set_job_delay(VERIFIERS[0], Duration::from_millis(100));
-        let mut is_served = Vec::new();
-        for mut subscription in Vec::from_iter(hosts.iter().map(subscribe)) {
-            is_served.push(subscription.next().await.is_ok());
+        let (exporter, mut numbers) = (cluster.get_node_id(VERIFIERS[0]), Vec::new());
+        let request = GetManifest { chain: SOURCE, selector: ManifestSelector::NewestAbove(0) };
+        for host in [VERIFIERS[1], OPERATOR, OPERATOR, OPERATOR] {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+            cluster.sleep_ms(1_500).await;
+            let response = cluster.networks[host].call(exporter, &request, TIMEOUT).await.unwrap();
+            numbers.push(response.proof.unwrap().record.record.commitment.block_number);
         }
-        assert_eq!(is_served.pop(), Some(true));
-        assert_eq!(is_served.into_iter().filter(|&is_served| is_served).count(), 2);
+        assert!(cluster.client.call(exporter, &request, TIMEOUT).await.is_err());
+        let is_exported = async |block_number| {
+            let request =
+                GetSnapshotPart { chain: SOURCE, block_number, part: SnapshotPart::Receipts { page_index: 0 } };
+            cluster.networks[SEQUENCERS[0]].call(exporter, &request, TIMEOUT).await.is_ok()
+        };
+        for (&number, expected) in numbers.iter().zip([true, false, true, true]) {
+            assert_eq!(is_exported(number).await, expected, "block {number}");
+        }
+        cluster.sleep_ms(31_000).await;
+        assert!(!is_exported(numbers[0]).await && !is_exported(numbers[2]).await);
     });
 }
 
 #[test]
-fn snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
+fn a_peers_snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
+    rebuild_during_a_return(&[OPERATOR]);
+}
+
+#[test]
+fn a_certified_snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
+    rebuild_during_a_return(&ROLLUP_HOSTS);
+}
+
+fn rebuild_during_a_return(wiped_hosts: &'static [&'static str]) {
     run_configured_cluster(
         |config| config.retention = Some(Duration::from_secs(2)),
         async |mut cluster| {
+            // The first message executes, and the second expires.
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
             let (value, deadline_ms) =
                 (U256::from(1), cluster.nodes[OPERATOR].get_base_head().header.timestamp_ms + 3_000);
             let call = IGateway::sendCall::from((
@@ -110,6 +159,7 @@ fn snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
             ));
             let transaction = cluster.wallet.sign_transaction(UnsignedTransaction {
                 chain: SOURCE,
+                nonce: 1,
                 gas_limit: 200_000,
                 to: Some(GATEWAY_ADDRESS),
                 value,
@@ -120,16 +170,22 @@ fn snapshot_holds_a_consumed_message_until_its_return_is_consumed() {
             cluster.sleep_ms(4_000).await;
             let delivery = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
             cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
-            cluster.sleep_ms(8_000).await;
+            cluster.sleep_ms(2_000).await;
             let state = cluster.get_chain(OPERATOR, DESTINATION).get_finalized_state().unwrap();
             assert!(state.channels().iter_records().any(|(_, record)| record.returns.leaf_count == 1));
+            cluster.wait_for_certificate(OPERATOR).await;
 
-            cluster.simulation.wipe_disk(OPERATOR);
+            wiped_hosts.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+            cluster.withhold_batches();
+            cluster.withhold_history();
             cluster.config.max_replay_duration = Duration::ZERO;
             cluster.start_host(OPERATOR).await;
             cluster.assert_first_balance(OPERATOR, 0).await;
-            assert!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number() > 1);
-            cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
+            assert!(cluster.get_history(OPERATOR).get_earliest_number() > 1);
+            cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 1).await.unwrap();
+            if wiped_hosts.len() > 1 {
+                assert_eq!(cluster.get_history(OPERATOR).get_queue_indexes(QUEUE), 1..2);
+            }
         },
     );
 }

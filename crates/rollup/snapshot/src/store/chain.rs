@@ -93,7 +93,11 @@ fn format_record_name(id: &SnapshotId) -> String {
 impl StoredSnapshot {
     fn iter_hashes(&self) -> impl Iterator<Item = Hash> {
         let queue_chunks = self.record.queue_chunks.values().map(|chunk| chunk.content);
-        self.manifest.iter_chunks().map(|(_, hash)| hash).chain(queue_chunks).chain(self.record.receipt_pages.iter().copied())
+        self.manifest
+            .iter_chunks()
+            .map(|(_, hash)| hash)
+            .chain(queue_chunks)
+            .chain(self.record.receipt_pages.iter().copied())
     }
 
     /// Returns the indexes and the record of the chunk that has the entry at `index`.
@@ -106,21 +110,37 @@ impl StoredSnapshot {
 impl ChainSnapshots {
     /// Reads the records, and no content. A corrupt record is deleted, so that its snapshot is copied again.
     pub fn open(directory: Directory, keyspace: Keyspace, network_id: NetworkId, chain: ChainId) -> io::Result<Self> {
-        let (file_names, codes, mut holdings) = (directory.list_files()?, ChainCodes { keyspace, chain }, BTreeMap::new());
+        let (file_names, codes, mut holdings) =
+            (directory.list_files()?, ChainCodes { keyspace, chain }, BTreeMap::new());
         let complete_manifests = codes.read_complete_manifests()?;
         for name in file_names.iter().filter(|name| name.ends_with(RECORD_SUFFIX)) {
-            let Some(bytes) = directory.read_replaceable_file(name)?.and_then(|bytes| decode_with_checksum::<Bytes>(&bytes)) else {
+            let Some(bytes) =
+                directory.read_replaceable_file(name)?.and_then(|bytes| decode_with_checksum::<Bytes>(&bytes))
+            else {
                 warn!(%chain, name, "deleting the corrupt record of a snapshot");
                 metrics::counter!("interlane_storage_corrupt_reads_total").increment(1);
                 directory.remove_file(name)?;
                 continue;
             };
             // An intact record that does not decode is that of a later release.
-            let (record, manifest): (SnapshotRecord, Manifest) = codec::decode_versioned(RECORD_VERSION, &bytes).map_err(io::Error::other)?;
-            let manifest = Arc::new(manifest.verify(network_id, &record.proof.record.record.commitment).map_err(io::Error::other)?);
+            let (record, manifest): (SnapshotRecord, Manifest) =
+                codec::decode_versioned(RECORD_VERSION, &bytes).map_err(io::Error::other)?;
+            let manifest = Arc::new(
+                manifest.verify(network_id, &record.proof.record.record.commitment).map_err(io::Error::other)?,
+            );
             let (id, snapshot) = (record.id, Arc::new(StoredSnapshot { record, manifest }));
             let has_code = complete_manifests.contains(&id.manifest_hash);
-            holdings.insert(id, Holding { snapshot, has_code, is_complete: false, sequence_number: 0, withdrawn_at: None, read_at: None });
+            holdings.insert(
+                id,
+                Holding {
+                    snapshot,
+                    has_code,
+                    is_complete: false,
+                    sequence_number: 0,
+                    withdrawn_at: None,
+                    read_at: None,
+                },
+            );
         }
         let files = ContentFiles::new(directory.clone(), &file_names);
         let opened = Self { directory, files, codes, holdings: holdings.into(), write_lock: Arc::default() };
@@ -131,7 +151,8 @@ impl ChainSnapshots {
     /// Call it after files were lost or added.
     pub fn update_completeness(&self) {
         for holding in self.holdings.lock().values_mut() {
-            holding.is_complete = holding.has_code && holding.snapshot.iter_hashes().all(|hash| self.files.count_entries(hash).is_some());
+            holding.is_complete =
+                holding.has_code && holding.snapshot.iter_hashes().all(|hash| self.files.count_entries(hash).is_some());
         }
     }
 
@@ -142,7 +163,11 @@ impl ChainSnapshots {
     /// Returns the complete snapshots that have not been withdrawn.
     pub fn list_offered(&self) -> Vec<SnapshotId> {
         let holdings = self.holdings.lock();
-        holdings.iter().filter(|(_, holding)| holding.is_complete && holding.withdrawn_at.is_none()).map(|(id, _)| *id).collect()
+        holdings
+            .iter()
+            .filter(|(_, holding)| holding.is_complete && holding.withdrawn_at.is_none())
+            .map(|(id, _)| *id)
+            .collect()
     }
 
     /// Returns the snapshots that pass `is_selected`, newest first, and whether each has its code.
@@ -154,7 +179,8 @@ impl ChainSnapshots {
 
     /// Durably adds `snapshot`, all of whose files and code are stored. The caller holds the write lock.
     pub fn insert_snapshot(&self, snapshot: StoredSnapshot) -> io::Result<()> {
-        let (id, with_code) = (snapshot.record.id, self.select_snapshots(|_| true).into_iter().filter(|(_, has_code)| *has_code));
+        let (id, with_code) =
+            (snapshot.record.id, self.select_snapshots(|_| true).into_iter().filter(|(_, has_code)| *has_code));
         let hashes = with_code.map(|(other, _)| other.record.id.manifest_hash).chain([id.manifest_hash]);
         self.codes.write_complete_manifests(&hashes.collect())?;
         let bytes = codec::encode_versioned(RECORD_VERSION, &(&snapshot.record, snapshot.manifest.manifest()));
@@ -162,7 +188,17 @@ impl ChainSnapshots {
         let mut holdings = self.holdings.lock();
         let sequence_number = holdings.values().map(|holding| holding.sequence_number).max().unwrap_or(0) + 1;
         let snapshot = Arc::new(snapshot);
-        holdings.insert(id, Holding { snapshot, has_code: true, is_complete: false, sequence_number, withdrawn_at: None, read_at: None });
+        holdings.insert(
+            id,
+            Holding {
+                snapshot,
+                has_code: true,
+                is_complete: false,
+                sequence_number,
+                withdrawn_at: None,
+                read_at: None,
+            },
+        );
         drop(holdings);
         self.update_completeness();
         Ok(())
@@ -171,7 +207,13 @@ impl ChainSnapshots {
     /// Withdraws the surplus snapshots without a certificate, and returns those that may be deleted.
     ///
     /// See [`SnapshotStore::retain_snapshots`](super::SnapshotStore::retain_snapshots).
-    pub fn list_obsolete(&self, certified: &[SnapshotId], finalized_height: Height, signal_lifetime: u64, now: Instant) -> Vec<SnapshotId> {
+    pub fn list_obsolete(
+        &self,
+        certified: &[SnapshotId],
+        finalized_height: Height,
+        signal_lifetime: u64,
+        now: Instant,
+    ) -> Vec<SnapshotId> {
         let (mut holdings, last_height) = (self.holdings.lock(), certified.last().map_or(0, |last| last.base_height));
         let mut awaiting = Vec::from_iter(holdings.iter_mut().filter(|(id, _)| id.base_height > last_height));
         awaiting.sort_by_key(|(id, holding)| std::cmp::Reverse((id.base_height, holding.sequence_number)));
@@ -180,14 +222,16 @@ impl ChainSnapshots {
         }
         // Until the certified snapshots are copied, the newest one spares the transfer of most of them.
         let lacks_certified = certified.iter().any(|id| !holdings.get(id).is_some_and(|holding| holding.is_complete));
-        let (base, mut leased_count) = (holdings.keys().copied().rfind(|id| lacks_certified && id.base_height <= last_height), 0);
+        let (base, mut leased_count) =
+            (holdings.keys().copied().rfind(|id| lacks_certified && id.base_height <= last_height), 0);
         let is_obsolete = |(id, holding): &(&SnapshotId, &Holding)| {
             let may_be_certified = id.base_height > last_height
                 && holding.withdrawn_at.is_none_or(|height| finalized_height <= height.saturating_add(signal_lifetime));
             if certified.contains(id) || may_be_certified || base == Some(**id) {
                 return false;
             }
-            let is_leased = holding.read_at.is_some_and(|time| now < time + LEASE_DURATION) && leased_count < MAX_LEASED_COUNT;
+            let is_leased =
+                holding.read_at.is_some_and(|time| now < time + LEASE_DURATION) && leased_count < MAX_LEASED_COUNT;
             leased_count += usize::from(is_leased);
             !is_leased
         };
@@ -220,14 +264,19 @@ impl ChainSnapshots {
     /// Returns the answer to a request for `part` of block `block_number`.
     pub fn read_part(&self, block_number: u64, part: &SnapshotPart, now: Instant) -> Result<Bytes, SnapshotError> {
         let find_snapshots = |number| match self.select_snapshots(|id| id.block_number == number) {
-            snapshots if snapshots.is_empty() => Err(Refusal::NotFound(format!("no snapshot of block {number} is stored"))),
+            snapshots if snapshots.is_empty() => {
+                Err(Refusal::NotFound(format!("no snapshot of block {number} is stored")))
+            }
             snapshots => Ok(Vec::from_iter(snapshots.into_iter().map(|(snapshot, _)| snapshot))),
         };
         let snapshots = find_snapshots(block_number)?;
         match *part {
             SnapshotPart::State { key, depth, base_number: None } => {
                 let mut holdings = self.holdings.lock();
-                holdings.iter_mut().filter(|(id, _)| id.block_number == block_number).for_each(|(_, holding)| holding.read_at = Some(now));
+                holdings
+                    .iter_mut()
+                    .filter(|(id, _)| id.block_number == block_number)
+                    .for_each(|(_, holding)| holding.read_at = Some(now));
                 drop(holdings);
                 encode_state_response(self.read_entries(&snapshots[0], KeyPrefix::new(&key, depth.into()))?)
             }

@@ -80,9 +80,11 @@ impl Consumers {
         }
         let block = self.get_or_create_block(commitment.chain, commitment.block_number);
         let mut failed_at = block.request_lock.lock().await;
-        if block.manifest.lock().is_none() && failed_at.is_none_or(|time| network.runtime().now() >= time + RETRY_DELAY) {
+        if block.manifest.lock().is_none() && failed_at.is_none_or(|time| network.runtime().now() >= time + RETRY_DELAY)
+        {
             let manifest = fetch_manifests(network, &peers, commitment, Duration::ZERO).await.pop();
-            (*block.manifest.lock(), *failed_at) = (manifest.map(|(_, manifest)| manifest), Some(network.runtime().now()));
+            (*block.manifest.lock(), *failed_at) =
+                (manifest.map(|(_, manifest)| manifest), Some(network.runtime().now()));
         }
         drop(failed_at);
         let manifest = block.manifest.lock().clone()?;
@@ -94,7 +96,10 @@ impl Consumers {
             return Some(record.consumed_messages);
         }
 
-        let (queue, index) = (QueueId { producer: queue.consumer, consumer: queue.producer, kind: QueueKind::Returns }, consumed_returns);
+        let (queue, index) = (
+            QueueId { producer: queue.consumer, consumer: queue.producer, kind: QueueKind::Returns },
+            consumed_returns,
+        );
         if let Some(&(nonce, _)) = block.returns.lock().get(&(queue, index)) {
             return Some(nonce);
         }

@@ -81,7 +81,8 @@ impl ContentFiles {
 
     /// Returns the content of the one file of `hash`. A damaged file is deleted, so that it is fetched again.
     pub fn read_file(&self, hash: Hash) -> io::Result<Bytes> {
-        let name = self.index.lock().get(&hash).map(|file| file.name.clone()).ok_or_else(|| describe_missing_file(hash))?;
+        let name =
+            self.index.lock().get(&hash).map(|file| file.name.clone()).ok_or_else(|| describe_missing_file(hash))?;
         let stored = self.directory.read_replaceable_file(&name)?;
         match stored.and_then(|bytes| decode_with_checksum::<(Hash, Bytes)>(&bytes)) {
             Some((stored_hash, content)) if stored_hash == hash => Ok(content),
@@ -101,7 +102,8 @@ impl ContentFiles {
             return Ok(Vec::new());
         }
         let mut lineage = self.list_lineage(hash).ok_or_else(|| describe_missing_file(hash))?;
-        let decode = |bytes: &[u8]| decode_entries(bytes).ok_or_else(|| io::Error::other(format!("chunk {hash} is malformed")));
+        let decode =
+            |bytes: &[u8]| decode_entries(bytes).ok_or_else(|| io::Error::other(format!("chunk {hash} is malformed")));
         let whole = decode(&self.read_file(lineage.pop().expect("a lineage has its own file").0)?)?;
         let mut changes = Bytes::new();
         for (hash, _) in lineage {
@@ -115,7 +117,9 @@ impl ContentFiles {
         if self.count_entries(hash).is_some() {
             return Ok(());
         }
-        if let Some((lineage, base_entries)) = base.and_then(|(hash, entries)| Some((self.list_lineage(hash)?, entries))) {
+        if let Some((lineage, base_entries)) =
+            base.and_then(|(hash, entries)| Some((self.list_lineage(hash)?, entries)))
+        {
             let mut changes = encode_state_entries(&compute_changes(base_entries, entries));
             for (ancestor, file) in lineage {
                 if file.length >= MIN_SIZE_RATIO * changes.len() {
@@ -154,7 +158,14 @@ impl ContentFiles {
         unused.into_iter().try_for_each(|hash| self.remove_file(hash))
     }
 
-    fn write_file(&self, hash: Hash, entry_count: usize, parent: Option<Hash>, suffix: &str, content: &[u8]) -> io::Result<()> {
+    fn write_file(
+        &self,
+        hash: Hash,
+        entry_count: usize,
+        parent: Option<Hash>,
+        suffix: &str,
+        content: &[u8],
+    ) -> io::Result<()> {
         // An earlier file of this hash has lost an ancestor.
         self.remove_file(hash)?;
         let (length, parent_part) = (content.len(), parent.map_or(String::new(), |parent| format!("{parent:x}.")));

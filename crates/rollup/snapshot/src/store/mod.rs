@@ -65,7 +65,12 @@ pub struct SnapshotStore {
 
 fn open_chain(network: &Network, directory: &Directory, chain: ChainId) -> io::Result<Arc<ChainSnapshots>> {
     let keyspace = network.runtime().open_store()?.open_keyspace(codes::KEYSPACE_NAME)?;
-    Ok(Arc::new(ChainSnapshots::open(directory.open_subdirectory(&chain.to_string())?, keyspace, network.network_id(), chain)?))
+    Ok(Arc::new(ChainSnapshots::open(
+        directory.open_subdirectory(&chain.to_string())?,
+        keyspace,
+        network.network_id(),
+        chain,
+    )?))
 }
 
 impl SnapshotStore {
@@ -95,8 +100,11 @@ impl SnapshotStore {
         if let Some(snapshots) = self.find_chain(chain) {
             return Ok(snapshots);
         }
-        let (network, directory, ids) = (self.network.clone(), self.directory.clone(), [self.list_chains(), vec![chain]].concat());
-        let open = move || directory.write_manifest(CHAINS_MANIFEST_NAME, &ids).and_then(|()| open_chain(&network, &directory, chain));
+        let (network, directory, ids) =
+            (self.network.clone(), self.directory.clone(), [self.list_chains(), vec![chain]].concat());
+        let open = move || {
+            directory.write_manifest(CHAINS_MANIFEST_NAME, &ids).and_then(|()| open_chain(&network, &directory, chain))
+        };
         let snapshots = self.network.runtime().run_blocking(open).await?;
         self.chains.lock().insert(chain, snapshots.clone());
         Ok(snapshots)
@@ -127,10 +135,17 @@ impl SnapshotStore {
     ///
     /// Of those that await a certificate it keeps the newest few. Each other one leaves [`Self::list_snapshots`], and stays for
     /// `signal_lifetime` more blocks. So no earlier signal may name a height above `finalized_height`.
-    pub async fn retain_snapshots(&self, chain: ChainId, certified: &[SnapshotId], finalized_height: Height, signal_lifetime: u64) -> io::Result<()> {
+    pub async fn retain_snapshots(
+        &self,
+        chain: ChainId,
+        certified: &[SnapshotId],
+        finalized_height: Height,
+        signal_lifetime: u64,
+    ) -> io::Result<()> {
         let Some(snapshots) = self.find_chain(chain) else { return Ok(()) };
         let Ok(guard) = snapshots.write_lock.clone().try_lock_owned() else { return Ok(()) };
-        let obsolete = snapshots.list_obsolete(certified, finalized_height, signal_lifetime, self.network.runtime().now());
+        let obsolete =
+            snapshots.list_obsolete(certified, finalized_height, signal_lifetime, self.network.runtime().now());
         if obsolete.is_empty() {
             return Ok(());
         }
@@ -143,7 +158,10 @@ impl SnapshotStore {
             let cursor = scan.wait_for_step().await;
             let find_next_file = |(&chain, snapshots): (&ChainId, &Arc<ChainSnapshots>)| {
                 let last_hash = cursor.filter(|cursor| cursor.0 == chain).map_or(Hash::ZERO, |cursor| cursor.1);
-                let hash = snapshots.files.find_next_hash(last_hash).filter(|_| cursor.is_none_or(|cursor| cursor.0 <= chain))?;
+                let hash = snapshots
+                    .files
+                    .find_next_hash(last_hash)
+                    .filter(|_| cursor.is_none_or(|cursor| cursor.0 <= chain))?;
                 Some((chain, hash, snapshots.clone()))
             };
             let Some((chain, hash, snapshots)) = self.chains.lock().iter().find_map(find_next_file) else {
@@ -162,9 +180,17 @@ impl SnapshotStore {
             ManifestSelector::Hash(hash) => id.manifest_hash == hash,
             ManifestSelector::Block(number) => id.block_number == number,
         };
-        match (self.find_chain(chain).and_then(|snapshots| snapshots.select_snapshots(is_selected).into_iter().next()), selector) {
-            (Some((held, _)), _) => Some(ManifestResponse { manifest: held.manifest.manifest().encode(), proof: Some(held.record.proof.clone()) }),
-            (None, ManifestSelector::Block(number)) => Some(ManifestResponse { manifest: self.consumers.find_manifest(chain, number)?, proof: None }),
+        match (
+            self.find_chain(chain).and_then(|snapshots| snapshots.select_snapshots(is_selected).into_iter().next()),
+            selector,
+        ) {
+            (Some((held, _)), _) => Some(ManifestResponse {
+                manifest: held.manifest.manifest().encode(),
+                proof: Some(held.record.proof.clone()),
+            }),
+            (None, ManifestSelector::Block(number)) => {
+                Some(ManifestResponse { manifest: self.consumers.find_manifest(chain, number)?, proof: None })
+            }
             (None, _) => None,
         }
     }
@@ -180,8 +206,14 @@ impl SnapshotProvider for SnapshotStore {
         std::future::ready(self.find_manifest(request).ok_or(Refusal::NotFound(message))).boxed()
     }
 
-    fn read_part(&self, _: NodeId, &GetSnapshotPart { chain, block_number, ref part }: &GetSnapshotPart) -> Result<Bytes, SnapshotError> {
-        let snapshots = self.find_chain(chain).ok_or_else(|| Refusal::NotFound(format!("no snapshot of chain {chain} is stored")).into());
+    fn read_part(
+        &self,
+        _: NodeId,
+        &GetSnapshotPart { chain, block_number, ref part }: &GetSnapshotPart,
+    ) -> Result<Bytes, SnapshotError> {
+        let snapshots = self
+            .find_chain(chain)
+            .ok_or_else(|| Refusal::NotFound(format!("no snapshot of chain {chain} is stored")).into());
         let result = snapshots.and_then(|snapshots| {
             let result = snapshots.read_part(block_number, part, self.network.runtime().now());
             if matches!(result, Err(SnapshotError::Io(_))) {

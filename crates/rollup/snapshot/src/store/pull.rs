@@ -6,7 +6,9 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interlane_light_client::LightClient;
-use interlane_primitives::{ChainId, ChainRecord, FinalityProof, Hashable, Height, Inclusion, NodeId, QueueId, SnapshotId};
+use interlane_primitives::{
+    ChainId, ChainRecord, FinalityProof, Hashable, Height, Inclusion, NodeId, QueueId, SnapshotId,
+};
 use interlane_wire::snapshot::{ManifestSelector, SnapshotProof};
 use itertools::Itertools;
 use tracing::{info, warn};
@@ -15,8 +17,8 @@ use super::SnapshotStore;
 use super::chain::{SnapshotRecord, StoredSnapshot, Transfer};
 use super::transfer::SnapshotTransfer;
 use crate::{
-    Manifest, ProvedManifest, QueueStarts, SnapshotError, Sources, VerifiedManifest, fetch_manifests, fetch_proved_manifests,
-    find_credible_start,
+    Manifest, ProvedManifest, QueueStarts, SnapshotError, Sources, VerifiedManifest, fetch_manifests,
+    fetch_proved_manifests, find_credible_start,
 };
 
 /// How long the other sources may take after the first manifest, and a consumer's sources after the producer's.
@@ -49,32 +51,47 @@ impl SnapshotStore {
     /// same sources. A repeated call is cheap, and finds higher starts of the queues if more consumers have answered.
     ///
     /// It writes only verified parts, and the next call continues after a failure or a restart.
-    pub async fn pull_snapshot(&self, target: &Target, chain: ChainId, previous: Option<SnapshotId>) -> Result<SnapshotId, SnapshotError> {
+    pub async fn pull_snapshot(
+        &self,
+        target: &Target,
+        chain: ChainId,
+        previous: Option<SnapshotId>,
+    ) -> Result<SnapshotId, SnapshotError> {
         let own = &target.chains[&chain];
         let (ChainRecord { commitment, input, .. }, snapshots) = (own.record.record, self.open_chain(chain).await?);
         let offers = fetch_manifests(&self.network, &own.sources, commitment, MANIFEST_GRACE_PERIOD).await;
         let held = snapshots.select_snapshots(|id| id.block_number == commitment.block_number).into_iter();
-        let plans = held.map(|(snapshot, _)| snapshot.manifest.clone()).chain(offers.iter().map(|(_, plan)| plan.clone()));
+        let plans =
+            held.map(|(snapshot, _)| snapshot.manifest.clone()).chain(offers.iter().map(|(_, plan)| plan.clone()));
         // A plan with too large chunks fails at once, but one with tiny chunks would only be slow.
         let plans = plans.sorted_by_key(|plan| plan.manifest().state_chunks.len());
-        let plans = Vec::from_iter(plans.dedup_by(|left, right| left.manifest().state_chunks == right.manifest().state_chunks));
+        let plans =
+            Vec::from_iter(plans.dedup_by(|left, right| left.manifest().state_chunks == right.manifest().state_chunks));
         let Some(first_plan) = plans.first() else {
             return Err(SnapshotError::NoSource { chain, block_number: commitment.block_number });
         };
         let sources = Sources::new(&self.network, &commitment, &own.sources);
         let previous = snapshots.select_snapshots(|id| Some(*id) == previous).pop();
-        let previous_starts = previous.map(|(previous, _)| previous.manifest.queue_starts().clone()).unwrap_or_default();
+        let previous_starts =
+            previous.map(|(previous, _)| previous.manifest.queue_starts().clone()).unwrap_or_default();
         let mut starts = self.find_starts(target, own, first_plan, &previous_starts).await;
         // Entries can have been pruned before a chain's first certificate, and no consumer that is down proves that.
-        let claims = Vec::from_iter(offers.iter().filter(|(peer, _)| own.verifiers.contains(peer)).map(|(_, claim)| &**claim));
+        let claims =
+            Vec::from_iter(offers.iter().filter(|(peer, _)| own.verifiers.contains(peer)).map(|(_, claim)| &**claim));
         for (&queue, start) in &mut starts {
             let credible_start = find_credible_start(queue, claims.iter().copied(), own.credible_count);
-            if credible_start > *start && sources.fetch_queue_chunk(first_plan.clone(), queue, *start, None).await.is_err() {
+            if credible_start > *start
+                && sources.fetch_queue_chunk(first_plan.clone(), queue, *start, None).await.is_err()
+            {
                 *start = credible_start;
             }
         }
-        let is_equal = |(held, _): &(Arc<StoredSnapshot>, _)| *held.manifest.queue_starts() == starts && snapshots.holds_snapshot(&held.record.id);
-        if let Some((held, _)) = snapshots.select_snapshots(|id| id.base_height == target.height).into_iter().find(is_equal) {
+        let is_equal = |(held, _): &(Arc<StoredSnapshot>, _)| {
+            *held.manifest.queue_starts() == starts && snapshots.holds_snapshot(&held.record.id)
+        };
+        if let Some((held, _)) =
+            snapshots.select_snapshots(|id| id.base_height == target.height).into_iter().find(is_equal)
+        {
             return Ok(held.record.id);
         }
         let resume_height = if input.number == commitment.block_number { target.height + 1 } else { 0 };
@@ -83,7 +100,13 @@ impl SnapshotStore {
     }
 
     /// Stores the certified snapshot `id` of `chain` from `peers`, or those of its parts that are missing.
-    pub async fn copy_snapshot(&self, light_client: &LightClient, chain: ChainId, id: SnapshotId, peers: &[NodeId]) -> Result<(), SnapshotError> {
+    pub async fn copy_snapshot(
+        &self,
+        light_client: &LightClient,
+        chain: ChainId,
+        id: SnapshotId,
+        peers: &[NodeId],
+    ) -> Result<(), SnapshotError> {
         let snapshots = self.open_chain(chain).await?;
         if snapshots.holds_snapshot(&id) {
             return Ok(());
@@ -92,8 +115,10 @@ impl SnapshotStore {
             Some((held, _)) => ProvedManifest { manifest: held.manifest.clone(), proof: held.record.proof.clone() },
             None => {
                 let selector = ManifestSelector::Hash(id.manifest_hash);
-                let mut found = fetch_proved_manifests(&self.network, light_client, peers, chain, selector, Duration::ZERO).await;
-                let (_, mut proved) = found.pop().ok_or(SnapshotError::NoSource { chain, block_number: id.block_number })?;
+                let mut found =
+                    fetch_proved_manifests(&self.network, light_client, peers, chain, selector, Duration::ZERO).await;
+                let (_, mut proved) =
+                    found.pop().ok_or(SnapshotError::NoSource { chain, block_number: id.block_number })?;
                 proved.proof.resume_height = 0;
                 proved
             }
@@ -104,7 +129,13 @@ impl SnapshotStore {
     }
 
     /// A queue whose consumer proves nothing keeps its previous start.
-    async fn find_starts(&self, target: &Target, own: &ChainTarget, plan: &VerifiedManifest, previous: &QueueStarts) -> QueueStarts {
+    async fn find_starts(
+        &self,
+        target: &Target,
+        own: &ChainTarget,
+        plan: &VerifiedManifest,
+        previous: &QueueStarts,
+    ) -> QueueStarts {
         let find_start = |(queue, leaf_count): (QueueId, u64)| async move {
             let previous_start = previous.get(&queue).copied().unwrap_or(0);
             let Some(consumer) = target.chains.get(&queue.consumer).filter(|_| previous_start < leaf_count) else {
@@ -158,7 +189,9 @@ impl SnapshotStore {
         let transfer = start_transfer(&plans[0]);
         let store_parts = async {
             let receipt_pages = transfer.store_receipts().await?;
-            let queues = Vec::from_iter(transfer.plan.iter_queues().map(|(queue, head)| (queue, starts[&queue]..head.leaf_count)));
+            let queues = Vec::from_iter(
+                transfer.plan.iter_queues().map(|(queue, head)| (queue, starts[&queue]..head.leaf_count)),
+            );
             let queue_chunks = transfer.store_queues(queues.into_iter()).await?;
             let mut state_chunks = transfer.store_state().await;
             for plan in &plans[1..] {
@@ -174,7 +207,8 @@ impl SnapshotStore {
         let (receipt_pages, queue_chunks, state_chunks) = result?;
 
         let manifest = Manifest { queue_starts: starts.clone(), state_chunks, ..plans[0].manifest().clone() };
-        let (chain, block_number, manifest_hash) = (proof.record.proof.index, commitment.block_number, manifest.compute_hash());
+        let (chain, block_number, manifest_hash) =
+            (proof.record.proof.index, commitment.block_number, manifest.compute_hash());
         let id = SnapshotId { chain, base_height, block_number, manifest_hash };
         let manifest = Arc::new(manifest.verify(self.network.network_id(), &commitment)?);
         let snapshot = StoredSnapshot { record: SnapshotRecord { id, proof, queue_chunks, receipt_pages }, manifest };

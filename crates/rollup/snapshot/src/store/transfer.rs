@@ -62,7 +62,10 @@ async fn run_jobs<I, T, F: Future<Output = Result<T, SnapshotError>>>(
 }
 
 impl SnapshotTransfer {
-    async fn run_blocking<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> io::Result<T> + Send + 'static) -> io::Result<T> {
+    async fn run_blocking<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
         let transfer = self.clone();
         self.sources.runtime().run_blocking(move || job(&transfer)).await
     }
@@ -94,7 +97,8 @@ impl SnapshotTransfer {
             return Ok(vec![Subtree { prefix, hash, entry_count }]);
         }
         let _permit = self.chunk_permits.acquire().await;
-        let read_stored = move |transfer: &Self| Ok((transfer.chain.files.read_chunk(hash).ok(), transfer.read_base_entries(prefix)));
+        let read_stored =
+            move |transfer: &Self| Ok((transfer.chain.files.read_chunk(hash).ok(), transfer.read_base_entries(prefix)));
         let (stored, base) = self.run_blocking(read_stored).await?;
         let base = base.map(Arc::new);
         let entries = match stored {
@@ -110,10 +114,13 @@ impl SnapshotTransfer {
                 let hash = if own_prefix == prefix { hash } else { hash_entries(own_prefix, entries) };
                 transfer.write_subtree(own_prefix, hash, entries, base.map(|base| own_prefix.select_entries(base)))
             };
-            let subtrees = split_into_shards(prefix, &entries, transfer.max_chunk_entries).into_iter().map(write_subtree);
+            let subtrees =
+                split_into_shards(prefix, &entries, transfer.max_chunk_entries).into_iter().map(write_subtree);
             let subtrees = subtrees.collect::<io::Result<Vec<_>>>()?;
             let stored_entries = base.filter(|_| has_base_code).unwrap_or_default();
-            let new_hashes = entries.iter().filter_map(|entry| find_code_hash(entry).filter(|_| stored_entries.binary_search(entry).is_err()));
+            let new_hashes = entries
+                .iter()
+                .filter_map(|entry| find_code_hash(entry).filter(|_| stored_entries.binary_search(entry).is_err()));
             Ok((subtrees, transfer.chain.codes.list_missing(new_hashes)?))
         };
         let (subtrees, missing_codes) = self.run_blocking(write_entries).await?;
@@ -124,7 +131,13 @@ impl SnapshotTransfer {
         Ok(subtrees)
     }
 
-    fn write_subtree(&self, prefix: KeyPrefix, hash: Hash, entries: &[Entry], base: Option<&[Entry]>) -> io::Result<Subtree> {
+    fn write_subtree(
+        &self,
+        prefix: KeyPrefix,
+        hash: Hash,
+        entries: &[Entry],
+        base: Option<&[Entry]>,
+    ) -> io::Result<Subtree> {
         self.chain.files.write_chunk(hash, entries, self.find_base_chunk(prefix).zip(base))?;
         Ok(Subtree { prefix, hash, entry_count: entries.len() })
     }
@@ -136,10 +149,15 @@ impl SnapshotTransfer {
         for (index, subtree) in subtrees.iter().enumerate() {
             let (mut prefix, mut entry_count, mut start) = (subtree.prefix, subtree.entry_count, index);
             while let Some((_, left_count, left_indexes)) = groups.pop_if(|(left, left_count, _)| {
-                let is_sibling = left.depth() == prefix.depth() && KeyPrefix::new(left.first_key(), left.depth() - 1).contains(prefix.first_key());
+                let is_sibling = left.depth() == prefix.depth()
+                    && KeyPrefix::new(left.first_key(), left.depth() - 1).contains(prefix.first_key());
                 is_sibling && *left_count + entry_count <= self.max_chunk_entries
             }) {
-                (prefix, entry_count, start) = (KeyPrefix::new(prefix.first_key(), prefix.depth() - 1), left_count + entry_count, left_indexes.start);
+                (prefix, entry_count, start) = (
+                    KeyPrefix::new(prefix.first_key(), prefix.depth() - 1),
+                    left_count + entry_count,
+                    left_indexes.start,
+                );
             }
             groups.push((prefix, entry_count, start..index + 1));
         }
@@ -147,7 +165,11 @@ impl SnapshotTransfer {
             let hash = match &subtrees[indexes] {
                 [only] => only.hash,
                 parts => {
-                    let entries = parts.iter().map(|part| self.chain.files.read_chunk(part.hash)).collect::<io::Result<Vec<_>>>()?.concat();
+                    let entries = parts
+                        .iter()
+                        .map(|part| self.chain.files.read_chunk(part.hash))
+                        .collect::<io::Result<Vec<_>>>()?
+                        .concat();
                     let (hash, base) = (hash_entries(prefix, &entries), self.read_base_entries(prefix));
                     self.write_subtree(prefix, hash, &entries, base.as_deref())?.hash
                 }
@@ -167,12 +189,17 @@ impl SnapshotTransfer {
         Ok(chunks.into_iter().flatten().collect())
     }
 
-    async fn store_segment(self: &Arc<Self>, queue: QueueId, segment: Range<u64>) -> Result<Vec<((QueueId, u64), StoredQueueChunk)>, SnapshotError> {
+    async fn store_segment(
+        self: &Arc<Self>,
+        queue: QueueId,
+        segment: Range<u64>,
+    ) -> Result<Vec<((QueueId, u64), StoredQueueChunk)>, SnapshotError> {
         let (_permit, mut chunks, mut start) = (self.chunk_permits.acquire().await, Vec::new(), segment.start);
         while start < segment.end {
             let stored = self.base.as_ref().and_then(|(base, _)| base.record.queue_chunks.get(&(queue, start)));
             // The base can be the later block, and the last chunk of an earlier one may since have grown.
-            let is_equal = |stored: &&StoredQueueChunk| stored.end == segment.end || (stored.is_full && stored.end < segment.end);
+            let is_equal =
+                |stored: &&StoredQueueChunk| stored.end == segment.end || (stored.is_full && stored.end < segment.end);
             let known_content = match stored.filter(is_equal).map(|stored| stored.content) {
                 Some(hash) => self.run_blocking(move |transfer| transfer.chain.files.read_file(hash)).await.ok(),
                 None => None,
@@ -190,7 +217,10 @@ impl SnapshotTransfer {
     pub async fn store_receipts(self: &Arc<Self>) -> Result<Vec<Hash>, SnapshotError> {
         let receipts = self.sources.fetch_receipts(*self.plan.header()).await?;
         let write_pages = move |transfer: &Self| {
-            codec::encode(&receipts).chunks(RECEIPT_PAGE_BYTES).map(|page| transfer.chain.files.write_blob(page)).collect()
+            codec::encode(&receipts)
+                .chunks(RECEIPT_PAGE_BYTES)
+                .map(|page| transfer.chain.files.write_blob(page))
+                .collect()
         };
         Ok(self.run_blocking(write_pages).await?)
     }

@@ -51,7 +51,8 @@ impl Backfill {
                 Err(())
             };
             sources.shuffle(&mut self.node.runtime.create_rng());
-            let page = self.node.network.hedge_requests::<GetOlderBlocks, _, _, _>(sources.clone(), fetch_page, |_, _| false);
+            let page =
+                self.node.network.hedge_requests::<GetOlderBlocks, _, _, _>(sources.clone(), fetch_page, |_, _| false);
             let Ok(BlockPage { peer, mut blocks, is_last }) = page.await else { break };
             let block_count = blocks.len();
             self.confirm_blocks(&mut blocks).await;

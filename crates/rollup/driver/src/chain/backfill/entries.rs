@@ -22,7 +22,9 @@ impl Backfill {
         for queue in history.list_truncated_queues() {
             let mut end = history.get_queue_indexes(queue).start;
             // What this node's own pruning deletes meanwhile is not copied again.
-            while end > expired_counts.get(&queue).copied().unwrap_or(0) && end == history.get_queue_indexes(queue).start {
+            while end > expired_counts.get(&queue).copied().unwrap_or(0)
+                && end == history.get_queue_indexes(queue).start
+            {
                 let reader = history.clone();
                 let release_count = runtime.run_blocking(move || reader.read_stored_release_count()).await?;
                 let request = GetOlderEntries { queue, end, release_count, min_timestamp_ms };
@@ -34,7 +36,8 @@ impl Backfill {
                     page.flatten().ok_or(())
                 };
                 let peers = Vec::from_iter(sources.lock().iter().copied());
-                let page = self.node.network.hedge_requests::<GetOlderEntries, _, _, _>(peers, fetch_page, |_, _| false);
+                let page =
+                    self.node.network.hedge_requests::<GetOlderEntries, _, _, _>(peers, fetch_page, |_, _| false);
                 let (Ok(page), writer) = (page.await, history.clone()) else { break };
                 end = runtime.run_blocking(move || writer.insert_page(page)).await?;
             }

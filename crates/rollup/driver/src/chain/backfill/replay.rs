@@ -93,7 +93,8 @@ impl Backfill {
     async fn replay_retained_history(&self) -> Result<(), BackfillError> {
         let (height, index) = (self.node.base.get_finalized().header.height, self.driver.chain.index());
         let (_, table) = self.node.base_client.fetch_history(height).await?;
-        let cutoff_height = height.saturating_sub(self.node.get_retention_ms().div_ceil(self.node.parameters.block_time_ms));
+        let cutoff_height =
+            height.saturating_sub(self.node.get_retention_ms().div_ceil(self.node.parameters.block_time_ms));
         let jobs = self.driver.create_bulk_jobs(None);
         if let Some(id) = table.get_snapshots(index).iter().rfind(|id| id.base_height <= cutoff_height) {
             return self.replay_from_snapshot(id, &jobs).await;
@@ -160,7 +161,10 @@ impl Backfill {
         // Pruning must spare the entries until the replay has joined them to the retained ones.
         let (history, timestamp_ms) = (self.history.clone(), self.node.base.get_finalized().header.timestamp_ms);
         let LoadedSnapshot { block, queues, release_nodes, .. } = snapshot;
-        self.node.runtime.run_blocking(move || history.insert_older_queues(queues, &release_nodes, timestamp_ms)).await?;
+        self.node
+            .runtime
+            .run_blocking(move || history.insert_older_queues(queues, &release_nodes, timestamp_ms))
+            .await?;
         Ok(block)
     }
 
@@ -200,7 +204,8 @@ impl Backfill {
             // Freeing the states of a span takes too long for an I/O thread.
             self.node.runtime.compute(move || drop(span.blocks)).await;
             for (commitment, base_height) in span.commitments {
-                let is_committed = |replayed: &&mut ReplayedBlock| replayed.block.header.number == commitment.block_number;
+                let is_committed =
+                    |replayed: &&mut ReplayedBlock| replayed.block.header.number == commitment.block_number;
                 let Some(committed) = blocks.iter_mut().rfind(is_committed) else { continue };
                 let (expected, actual) = (commitment.block_hash, committed.block.hash);
                 if expected != actual {

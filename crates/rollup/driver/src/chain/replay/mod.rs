@@ -143,7 +143,9 @@ impl Replay {
         }
         let Some(PrefetchedSpan { span, batches }) = self.prefetched.pop_front() else {
             return match self.reader.end {
-                Some(FeedEnd::Exhausted) => Err(ReplayError::MissingInput { number: self.reader.position.input.number + 1 }),
+                Some(FeedEnd::Exhausted) => {
+                    Err(ReplayError::MissingInput { number: self.reader.position.input.number + 1 })
+                }
                 _ => Ok(false),
             };
         };

@@ -147,12 +147,18 @@ impl SpanReader {
         Ok(())
     }
 
-    fn push_input(&mut self, span: &mut Span<ChainInput>, input: &BlockInput, height: Height) -> Result<(), ReplayError> {
+    fn push_input(
+        &mut self,
+        span: &mut Span<ChainInput>,
+        input: &BlockInput,
+        height: Height,
+    ) -> Result<(), ReplayError> {
         if input.number <= self.position.input.number {
             return Ok(());
         }
         // The validators can have pruned the inputs of blocks that this node has executed.
-        if input.parent_hash != self.position.input.hash && !self.skip_to_executed(input.number - 1, input.parent_hash) {
+        if input.parent_hash != self.position.input.hash && !self.skip_to_executed(input.number - 1, input.parent_hash)
+        {
             return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
         }
         let input = ChainInput::new(input.clone(), Some(height), self.driver.node.runtime.now());
