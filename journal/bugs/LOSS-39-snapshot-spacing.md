@@ -39,3 +39,6 @@ On real processes, all four rollup nodes were wiped after about 5 minutes, and e
 | 40 s, and `storage.retention_ms` of 20 minutes | 0 on every node | 10, 10, 9 and 9. By calculation, the oldest was about 40 s old by then. A second pair of runs asked for the newest 6, and got 0 before and 6 after on every node. Three more runs passed but show nothing: on a loaded machine their log was too short to be pruned |
 
 **Cost.** Nothing with equal retentions or none. Otherwise up to 11 more snapshots of each verifier for each further retention, at most 33 in all, or 48 after a raise. One more peer method, and a list of older snapshots is read up to 256 entries instead of 64.
+
+**Closed** by [one backfill](../decisions/backfill.md), which replaced all of the above. A replay starts at a certified snapshot before the node's retention, or else at the genesis, whose inputs exist as long as
+the network has no floor. `nodes_that_get_the_first_retention_at_their_rebuild_restore_their_blocks` passes with its setup and limit unchanged.

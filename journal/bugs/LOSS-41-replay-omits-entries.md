@@ -15,3 +15,6 @@ This is open, and no fix was attempted. `a_replay_continues_after_a_restart_that
 **Test.** `one_verifier_cannot_omit_a_message_from_a_replay`, seen failing without either part.
 
 **Cost.** A replay downloads and checks two snapshots instead of one, with the default threshold. On real processes with a small state, the second took 0.02 to 0.35 s.
+
+**Closed** by [one backfill](../decisions/backfill.md). A certified snapshot's queue starts are proved, and only a stored marker decides whether a backfill continues, so a restart cannot end it.
+The successor of both tests is `one_verifier_cannot_end_a_backfill_by_omitting_messages_even_across_a_restart`.

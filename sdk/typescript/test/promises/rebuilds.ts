@@ -48,10 +48,10 @@ async function runWithLiars(cluster: Cluster, liars: Node[], runTask: () => Prom
 }
 
 async function readFloorHeight(cluster: Cluster): Promise<number> {
-  const heights = await Promise.all(cluster.getNodes("base").map((node) => readMetrics(node, FLOOR_METRIC)));
+  const heights = await Promise.all(cluster.getNodes("base").map((node) => readMetrics(node, "interlane_base_floor_height")));
   return Math.max(0, ...heights.flat());
 }
-const FLOOR_METRIC = "interlane_base_floor_height";
+
 
 /** Waits until the floor has passed the current base block. */
 async function waitForFloor(cluster: Cluster) {

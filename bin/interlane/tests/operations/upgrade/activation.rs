@@ -11,11 +11,11 @@ const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-ti
     --max-uncommitted-gas 20000000000";
 
 impl Release {
-    async fn fetch_registry(&self) -> Registry {
+    pub(super) async fn fetch_registry(&self) -> Registry {
         serde_json::from_str(&self.workspace.run_command("registry --network devnet/network.json").await).unwrap()
     }
 
-    async fn apply_change(&self, operation: &str) {
+    pub(super) async fn apply_change(&self, operation: &str) {
         for action in [operation, "sign --key devnet/keys/governor.key", "submit"] {
             self.workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
         }

@@ -4,6 +4,7 @@
 
 mod activation;
 mod migration;
+mod pruned;
 mod recording;
 
 use std::collections::BTreeSet;
@@ -269,7 +270,7 @@ async fn check_rebuild(archive_name: &str) {
     let settings = "rollup = { max_replay_ms = 0, retention_ms = 3_600_000 }\nrelayer.producers = [42000]";
     std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
     let arguments = "devnet --data-dir devnet --settings settings.toml";
-    let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::snapshot=info");
+    let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::chain::import=info");
     check_answers(&recording.state_answers).await;
     // A node's earliest block does not show a snapshot, because a replay can lower it at any time.
     let read_log = |node: &NodeEntry| {
@@ -305,7 +306,7 @@ macro_rules! define_release_tests {
         fn every_archive_has_tests() {
             let entries = std::fs::read_dir(ARCHIVE_DIRECTORY).unwrap();
             let actual = BTreeSet::from_iter(entries.map(|entry| entry.unwrap().file_name()));
-            assert_eq!(actual, [$($archive_name.into()),*].into());
+            assert_eq!(actual, [$($archive_name.into(),)* pruned::ARCHIVE_NAME.into()].into());
         }
     };
 }
