@@ -13,6 +13,7 @@ use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{Address, GATEWAY_ADDRESS, RegistryChange, RegistryOperation};
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
+use interlane_wire::snapshot::GetSnapshotPart;
 use interlane_wire::storage::GetBatches;
 
 use crate::backfill_copy::{
@@ -214,7 +215,7 @@ fn one_verifier_cannot_end_a_backfill_by_omitting_messages_even_across_a_restart
             }
             for host in VALIDATORS {
                 let is_hidden = is_hidden.clone();
-                cluster.networks[host].intercept_responses::<GetChunk>(Direction::Outgoing, move |_, chunk| {
+                cluster.networks[host].intercept_responses::<GetSnapshotPart>(Direction::Outgoing, move |_, chunk| {
                     (!is_hidden.load(Ordering::Relaxed)).then_some(chunk)
                 });
             }

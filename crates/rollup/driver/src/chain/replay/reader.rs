@@ -64,7 +64,7 @@ impl SpanReader {
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
         let headers = Arc::new(FinalizedHeaders::new(client.clone()));
         headers.insert(base.header.block().hash, base.header.header());
-        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record.clone());
+        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record);
         let input = start.state.header().input_cursor();
         let mut opened = Self {
             driver: driver.clone(),
