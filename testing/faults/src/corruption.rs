@@ -24,6 +24,10 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<base::PostEpochVote>,
         corrupt_method::<base::PostLedgerTransactions>,
         corrupt_method::<base::PostDeliveries>,
+        corrupt_method::<base::GetHistoryTable>,
+        corrupt_method::<base::GetInputs>,
+        corrupt_method::<base::GetSettlementState>,
+        corrupt_method::<base::PostHistorySignals>,
         corrupt_method::<log::ConsensusMessage>,
         corrupt_method::<log::BlockMessage>,
         corrupt_method::<log::BackfillMessage>,
@@ -43,7 +47,6 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<storage::UploadSnapshotChunk>,
         corrupt_method::<storage::ListStoredSnapshots>,
         corrupt_method::<storage::GetStoredSnapshotChunk>,
-        corrupt_method::<storage::GetRebuildHeight>,
     ];
     installers.iter().for_each(|install| install(liar, network));
 }

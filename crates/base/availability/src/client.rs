@@ -10,11 +10,11 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_network::{Encoded, Network, NetworkError};
 use interlane_primitives::{
-    AvailabilityCertificate, Batch, Bytes, ChainId, Hash, Hashable, Height, NodeId, Registry, SignatureVerifier,
-    Signed, get_fault_tolerance, get_quorum,
+    AvailabilityCertificate, Batch, Bytes, ChainId, Hash, Hashable, NodeId, SignatureVerifier, Signed,
+    get_fault_tolerance, get_quorum,
 };
 use interlane_wire::storage::{
-    AnnounceRetention, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
+    AnnounceRetention, GetBatches, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
     MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches,
     UploadSnapshotChunk,
 };
@@ -269,26 +269,4 @@ pub async fn fetch_snapshot_chunk(
         (chunk.len() <= MAX_SNAPSHOT_CHUNK_BYTES && SnapshotDescriptor::hash_chunk(&chunk) == hash).then_some(chunk)
     };
     query_members::<GetStoredSnapshotChunk, _, _>(network, group, fetch_chunk).await.ok_or(FetchError::Chunk(hash))
-}
-
-/// Returns the lowest base height that validators must keep: a quorum of each group can rebuild its rollups from it.
-///
-/// The result is 0 while a group has no quorum.
-pub async fn fetch_rebuild_height(network: &Network, registry: &Registry) -> Height {
-    let mut rebuild_height = Height::MAX;
-    for (index, group) in (0..).zip(&registry.storage_groups) {
-        if registry.chains.iter().skip(1).any(|spec| spec.storage_group == index) {
-            let heights = fetch_member_heights(network, group).await;
-            rebuild_height = rebuild_height.min(heights[get_fault_tolerance(group.len())]);
-        }
-    }
-    rebuild_height
-}
-
-/// Returns the rebuild heights of the members of `group` in ascending order, with 0 for one that does not answer.
-pub(crate) async fn fetch_member_heights(network: &Network, group: &[NodeId]) -> Vec<Height> {
-    let calls = group.iter().map(|&member| network.call(member, &GetRebuildHeight, QUERY_TIMEOUT));
-    let mut heights: Vec<_> = join_all(calls).await.into_iter().map(|answer| answer.unwrap_or(0)).collect();
-    heights.sort_unstable();
-    heights
 }

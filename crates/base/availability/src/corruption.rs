@@ -14,8 +14,8 @@ use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
 use crate::node::StorageNode;
+use crate::progress::Progress;
 use crate::repair::{POLL_INTERVAL, RepairError};
-use crate::retention::Progress;
 use crate::snapshot_repair::copy_chain_snapshots;
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
@@ -141,7 +141,7 @@ async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> R
                 };
                 return Ok(node.access_disk(discard_batch).await?);
             };
-            let head_height = node.get_head_height().max(node.progress.lock().height);
+            let head_height = node.get_head_height().max(node.progress.lock().position.height);
             let last_height = node.parameters().get_max_expiry_height(head_height);
             Ok(store_records(node, vec![BatchRecord { chain: UNKNOWN_CHAIN, digest, last_height, batch }]).await?)
         }

@@ -1,16 +1,19 @@
 //! The base layer's storage of batches and rollup snapshots, and its client.
 //!
 //! A node signs a manifest only after the batches are on its disk (`uploads`). It fetches every ordered batch that it
-//! lacks (`repair`), and deletes batches only below snapshots that it holds itself (`retention`). So each correct node
+//! lacks (`repair`), and deletes only unpinned batches below the floor (`retention`). So each correct node
 //! that has caught up can rebuild its rollups alone.
 
 mod batch_store;
+mod certified_snapshots;
 mod client;
 mod corruption;
 mod gap;
+mod history;
 mod membership;
 mod node;
 mod older_snapshots;
+mod progress;
 mod repair;
 mod retention;
 mod server;
@@ -24,8 +27,7 @@ use std::sync::Arc;
 
 pub use client::{
     FetchError, ListedSnapshot, QuorumError, SnapshotListing, announce_retention, certify_batches, fetch_batches,
-    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots,
-    upload_snapshot,
+    fetch_older_snapshot_listing, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots, upload_snapshot,
 };
 use interlane_network::Network;
 use interlane_primitives::Genesis;
@@ -42,8 +44,8 @@ use crate::node::StorageNode;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// How long batches stay replayable; see [`count_replayable_blocks`]. Batches after a rollup's newest snapshot are kept
-    /// regardless. The default keeps everything, which an audit from the genesis needs.
+    /// How long batches are kept. Those above the network's floor, and those that a chain pins, are kept regardless. The
+    /// default keeps everything.
     pub retention_ms: Option<u64>,
     /// The rollup nodes' retention. The node keeps the older snapshots that a replay of it needs.
     #[serde(skip)]
@@ -104,8 +106,10 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
     runtime.spawn(membership::signal_readiness(node.clone()));
-    runtime.spawn(gap::probe_silent_peers(node.clone()));
-    runtime.spawn(gap::track_pruning_nodes(node.clone()));
+    runtime.spawn(gap::fill_gap(node.clone()));
+    runtime.spawn(history::follow_history(node.clone()));
+    runtime.spawn(history::signal_snapshots(node.clone()));
+    runtime.spawn(retention::follow_floor(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
     runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
     corruption::start_scans(&node);

@@ -11,8 +11,8 @@ use interlane_wire::base::{ChainFilter, PostReadiness};
 use tracing::info;
 
 use crate::node::StorageNode;
+use crate::progress::Progress;
 use crate::repair::RETRY_DELAY;
-use crate::retention::Progress;
 use crate::snapshot_repair::copy_snapshots;
 
 /// Pause between two readiness signals.
@@ -102,7 +102,7 @@ pub(crate) async fn signal_readiness(node: Arc<StorageNode>) {
         let groups = node.groups.lock().clone();
         for group in groups.into_iter().map(NodeGroup::Storage) {
             let create_readiness = || {
-                let height = node.progress.lock().height;
+                let height = node.progress.lock().position.height;
                 registry
                     .create_readiness(group, node.network.node_id(), height)
                     .filter(|_| node.get_readiness().is_ok())

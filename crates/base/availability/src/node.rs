@@ -15,8 +15,9 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
+use crate::history::FinalizedHistory;
 use crate::membership::list_groups;
-use crate::retention::Progress;
+use crate::progress::Progress;
 use crate::snapshot_store::SnapshotStore;
 use crate::upload_quota::UploadQuota;
 use crate::uploads::Write;
@@ -42,8 +43,7 @@ pub(crate) struct StorageNode {
     pub progress: Mutex<Progress>,
     /// Held on a blocking thread from reading `progress` until it is written, so that no reset is overwritten.
     pub progress_write_lock: Mutex<()>,
-    /// The members of this node's groups, and the validators, that are known to delete old history.
-    pub pruning_nodes: Mutex<BTreeSet<NodeId>>,
+    pub history: Mutex<Option<FinalizedHistory>>,
     pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
     pub base: OnceLock<ViewWatch>,
@@ -88,7 +88,7 @@ impl StorageNode {
             is_idle: AtomicBool::new(false),
             progress_write_lock: Mutex::default(),
             progress: Mutex::new(batches.read_progress()?),
-            pruning_nodes: Mutex::new(batches.read_pruning_nodes()?),
+            history: Mutex::default(),
             batches,
             corruptions: Mutex::new(snapshots.list_lost_files()?),
             snapshots,
@@ -184,7 +184,9 @@ impl StorageNode {
             return self.check_idle();
         }
         self.check_repair()?;
-        self.check_gap()?;
+        if self.progress.lock().pins.is_none() {
+            return Err("storage has not copied the batches that chains pin below the floor".into());
+        }
         if let Some(corruption) = self.corruptions.lock().first() {
             return Err(format!("storage is replacing corrupt data from its group: {corruption:?}"));
         }
@@ -195,13 +197,14 @@ impl StorageNode {
                 return Err(format!("storage has not yet copied the {subject} of a quorum of its group"));
             }
         }
-        Ok(())
+        self.check_certified_snapshots()
     }
 
     /// Succeeds if repair has reached the newest finalized blocks.
     pub fn check_repair(&self) -> Result<(), String> {
         let view = self.base.get().ok_or("storage has not reached the head of the base layer")?.get_view();
-        let (repaired_height, finalized_height) = (self.progress.lock().height, view.finalized().header.height);
+        let (repaired_height, finalized_height) =
+            (self.progress.lock().position.height, view.finalized().header.height);
         if finalized_height > repaired_height + MAX_READY_LAG_MS.div_ceil(self.parameters().block_time_ms) {
             return Err(format!("storage holds the batches up to height {repaired_height} of {finalized_height}"));
         }

@@ -4,16 +4,16 @@ use std::sync::Arc;
 
 use interlane_primitives::{Batch, Bytes, ChainSpec, Hash, Hashable, NetworkId, NodeId, SignatureVerifier, Signed};
 use interlane_wire::storage::{
-    AnnounceRetention, BatchList, GetBatches, GetRebuildHeight, GetStoredSnapshotChunk, ListOlderSnapshots,
-    ListPruningNodes, ListStoredSnapshots, ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES,
-    MAX_SNAPSHOT_CHUNKS, OfferSnapshot, SnapshotDescriptor, UploadSnapshotChunk,
+    AnnounceRetention, BatchList, GetBatches, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
+    ListUnexpiredBatches, MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, MAX_SNAPSHOT_CHUNKS, OfferSnapshot,
+    SnapshotDescriptor, UploadSnapshotChunk,
 };
 use interlane_wire::{Method, Refusal};
 
 use crate::corruption::Corruption;
 use crate::node::StorageNode;
 use crate::snapshot_store::{Acceptance, count_distinct_chunks};
-use crate::{retention, uploads};
+use crate::uploads;
 
 /// An answer to [`GetBatches`] ends with the batch that reaches this size.
 const BATCH_RESPONSE_BYTES: usize = 4 << 20;
@@ -22,12 +22,6 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
     register_handler(node, uploads::handle_upload);
     register_handler(node, read_batches);
     register_handler(node, list_batches);
-    register_handler(node, |node, _, ListPruningNodes| async move {
-        let (own_id, mut nodes) = (node.network.node_id(), Vec::from_iter(node.pruning_nodes.lock().iter().copied()));
-        nodes.retain(|&other| other != own_id);
-        nodes.extend(node.config.retention_ms.map(|_| own_id));
-        Ok(nodes)
-    });
     register_handler(node, record_retention);
     register_handler(node, offer_snapshot);
     register_handler(node, write_chunk);
@@ -38,10 +32,6 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
     );
     register_handler(node, |node, _, ListOlderSnapshots(chain)| async move {
         Ok(node.snapshots.older.list_descriptors(chain))
-    });
-    register_handler(node, |node, _, GetRebuildHeight| async move {
-        node.require_registry()?;
-        Ok(retention::list_rebuild_heights(&node).into_values().min().unwrap_or(0))
     });
 }
 
@@ -126,8 +116,7 @@ async fn offer_snapshot(node: Arc<StorageNode>, peer: NodeId, request: OfferSnap
 /// pruning waits for is taken: that of the last input, if it is committed.
 fn check_frozen_offer(node: &StorageNode, spec: &ChainSpec, descriptor: &SnapshotDescriptor) -> Result<(), Refusal> {
     let (covered_number, progress) = (node.snapshots.get_coverage(spec).block_number, node.progress.lock());
-    let is_awaited = progress.block_numbers.get(&spec.id) == Some(&descriptor.block_number)
-        && !progress.uncommitted.contains_key(&spec.id)
+    let is_awaited = progress.position.block_numbers.get(&spec.id) == Some(&descriptor.block_number)
         && covered_number < descriptor.block_number
         && descriptor.base_height <= node.get_head_height();
     is_awaited.then_some(()).ok_or_else(|| Refusal::Unavailable(format!("chain {} is frozen", spec.id)))

@@ -97,18 +97,6 @@ fn lacks_snapshot(node: &StorageNode, spec: &ChainSpec, descriptor: &Signed<Snap
     !node.snapshots.is_superseded(descriptor) && !node.snapshots.is_obsolete(spec, descriptor, node.find_head_height())
 }
 
-/// Returns whether this node holds, or covers, every snapshot of the chain `spec` that f+1 members list.
-pub(crate) async fn holds_group_snapshots(node: &StorageNode, registry: &Registry, spec: &ChainSpec) -> bool {
-    let group = &registry.storage_groups[usize::from(spec.storage_group)];
-    let listing = fetch_snapshot_listing(&node.network, group, spec.id).await;
-    let covered_number = node.snapshots.get_coverage(spec).block_number;
-    let mut confirmed = listing.snapshots.iter().filter(|listed| listed.is_confirmed).map(|listed| &listed.descriptor);
-    listing.has_quorum
-        && confirmed.all(|descriptor| {
-            descriptor.value.block_number <= covered_number || !lacks_snapshot(node, spec, descriptor)
-        })
-}
-
 /// Copies the snapshot with `descriptor`, whose signature the listing has checked.
 async fn copy_snapshot(
     node: &Arc<StorageNode>,

@@ -42,11 +42,11 @@ async fn copy_until_expiry(node: &Arc<StorageNode>) {
     while node.check_repair().is_err() {
         node.runtime().sleep(POLL_INTERVAL).await;
     }
-    let min_height = node.progress.lock().height + 1;
+    let min_height = node.progress.lock().position.height + 1;
     let max_height = node.parameters().get_max_expiry_height(node.get_head_height());
     let copier = BatchCopier { node, min_height, max_height, lock: Mutex::new(()) };
     let wait_for_expiry = async {
-        while node.progress.lock().height < max_height {
+        while node.progress.lock().position.height < max_height {
             node.runtime().sleep(RETRY_DELAY).await;
         }
     };

@@ -14,7 +14,6 @@ crate::define_methods! {
     211: UploadSnapshotChunk => (),
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
     213: GetStoredSnapshotChunk => Bytes,
-    214: GetRebuildHeight => Height,
     215: ListOlderSnapshots => Vec<Signed<SnapshotDescriptor>>,
     216: AnnounceRetention => (),
 }
@@ -124,9 +123,3 @@ pub struct GetStoredSnapshotChunk {
     pub chain: ChainId,
     pub hash: Hash,
 }
-
-/// Call: the lowest base height that is needed to rebuild the node's rollups from its snapshots.
-///
-/// The answer is also valid for a rollup that the node does not know yet, which has no input up to that height.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct GetRebuildHeight;

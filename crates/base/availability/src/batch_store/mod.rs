@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, NodeId, codec};
+use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, codec};
 use interlane_runtime::{Keyspace, RecordLocation, SegmentLog, Store, WriteBatch};
 use interlane_wire::storage::{BatchList, ListedBatch};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use tracing::warn;
 
 use self::pruning::PruningCursor;
 use crate::corruption::count_corrupt_read;
-use crate::retention::Progress;
+use crate::progress::{Gap, Position, Progress};
 
 /// Version of every record, value and descriptor file that this crate stores.
 const FORMAT_VERSION: u8 = 1;
@@ -37,17 +37,14 @@ const UNINDEXED_PREFIX: &[u8] = b"x";
 /// unindexed. Earlier releases lack it.
 const IS_INDEXED_KEY: &[u8] = b"i";
 const PROGRESS_KEY: &[u8] = b"p";
-/// Holds [`Progress::uncommitted`].
-const UNCOMMITTED_KEY: &[u8] = b"u";
-/// Holds [`Progress::gap`].
+/// Holds [`Progress::gap`], in [`GAP_VERSION`].
 const GAP_KEY: &[u8] = b"g";
+/// Earlier releases refuse it. They must, because the keys by which they decided what to prune are no longer updated.
+const GAP_VERSION: u8 = 2;
 /// Whether the progress is that of a node without retention. Earlier releases, whose repair could skip batches, lack it.
 const IS_ARCHIVE_KEY: &[u8] = b"a";
-/// Holds [`Progress::pre_upgrade_height`]. Earlier releases lack it.
-const PRE_UPGRADE_HEIGHT_KEY: &[u8] = b"h";
 /// The storage groups that the progress covers. Absent while they are those of the genesis.
 const GROUPS_KEY: &[u8] = b"m";
-const PRUNING_NODES_KEY: &[u8] = b"n";
 /// The location of the newest record when the progress was written.
 const TAIL_KEY: &[u8] = b"t";
 /// Index entries in one commit. The store is shared with the validator, whose writes wait for a commit.
@@ -278,11 +275,15 @@ impl BatchStore {
     }
 
     pub fn read_progress(&self) -> io::Result<Progress> {
-        let (uncommitted, gap) = (self.read_value(UNCOMMITTED_KEY)?, self.read_value(GAP_KEY)?);
-        let progress: Progress = self.read_value(PROGRESS_KEY)?;
-        let stored_height = self.keyspace.get(PRE_UPGRADE_HEIGHT_KEY)?;
-        let pre_upgrade_height = stored_height.map_or(Ok(progress.height), |height| decode_stored(&height))?;
-        Ok(Progress { uncommitted, gap, pre_upgrade_height, ..progress })
+        let position: Position = self.read_value(PROGRESS_KEY)?;
+        let gap = match self.keyspace.get(GAP_KEY)? {
+            // The gap of an earlier release starts with its position, and has no end.
+            Some(bytes) if bytes.first() == Some(&FORMAT_VERSION) => Option::<Position>::deserialize(&mut &bytes[1..])?
+                .map(|start| Gap { start, last_height: position.height }),
+            Some(bytes) => codec::decode_versioned(GAP_VERSION, &bytes).map_err(io::Error::other)?,
+            None => None,
+        };
+        Ok(Progress { position, gap, ..Progress::default() })
     }
 
     /// Resets the progress if the node now `is_archive`, and may have passed or pruned batches that it must keep.
@@ -291,9 +292,7 @@ impl BatchStore {
             return Ok(());
         }
         if is_archive {
-            let has_pruned = self.log.has_removed_segments();
-            let pre_upgrade_height = if has_pruned { 0 } else { self.read_progress()?.pre_upgrade_height };
-            self.write_progress(&Progress { pre_upgrade_height, ..Progress::default() })?;
+            self.write_progress(&Progress::default())?;
         }
         self.write_value(IS_ARCHIVE_KEY, &is_archive)
     }
@@ -307,25 +306,14 @@ impl BatchStore {
         self.store.sync()
     }
 
-    pub fn read_pruning_nodes(&self) -> io::Result<BTreeSet<NodeId>> {
-        self.read_value(PRUNING_NODES_KEY)
-    }
-
-    pub fn write_pruning_nodes(&self, nodes: &BTreeSet<NodeId>) -> io::Result<()> {
-        self.write_value(PRUNING_NODES_KEY, nodes)?;
-        self.store.sync()
-    }
-
     fn read_value<T: BorshDeserialize + Default>(&self, key: &[u8]) -> io::Result<T> {
         self.keyspace.get(key)?.map_or_else(|| Ok(T::default()), |value| decode_stored(&value))
     }
 
     pub fn write_progress(&self, progress: &Progress) -> io::Result<()> {
         let mut writes = WriteBatch::new();
-        writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(progress));
-        writes.insert(&self.keyspace, UNCOMMITTED_KEY, encode_stored(&progress.uncommitted));
-        writes.insert(&self.keyspace, GAP_KEY, encode_stored(&progress.gap));
-        writes.insert(&self.keyspace, PRE_UPGRADE_HEIGHT_KEY, encode_stored(&progress.pre_upgrade_height));
+        writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(&progress.position));
+        writes.insert(&self.keyspace, GAP_KEY, codec::encode_versioned(GAP_VERSION, &progress.gap));
         match *self.tail.lock() {
             Some(tail) => writes.insert(&self.keyspace, TAIL_KEY, encode_stored(&tail)),
             None => writes.remove(&self.keyspace, TAIL_KEY),

@@ -15,7 +15,7 @@ use interlane_primitives::{
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostSlots};
-use interlane_wire::storage::{GetBatches, GetRebuildHeight, SnapshotDescriptor, UploadBatches};
+use interlane_wire::storage::{GetBatches, SnapshotDescriptor, UploadBatches};
 
 pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
 pub const TIMEOUT: Duration = Duration::from_secs(20);
@@ -71,17 +71,13 @@ impl Group {
             base: None,
         };
         group.verifiers = group.keys.verifiers.iter().map(|key| group.connect_as(key)).collect();
+        let mut handles = Vec::new();
         for index in 0..group.members.len() {
-            group.start_member(index).await;
+            handles.push(group.start_member(index).await);
         }
         let client = BaseClient::new(&group.sequencer, &group.keys.genesis).unwrap();
         group.base = Some(client.watch_latest(ChainFilter::All).await);
-        for &member in &group.members {
-            // A member takes snapshots only once it has received the registry.
-            while group.sequencer.call(member, &GetRebuildHeight, TIMEOUT).await.is_err() {
-                group.simulation.sleep(Duration::from_millis(10)).await;
-            }
-        }
+        group.simulation.wait_until(TIMEOUT, || handles.iter().all(|handle| handle.get_readiness().is_ok())).await;
         group
     }
 

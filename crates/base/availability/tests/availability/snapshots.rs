@@ -1,18 +1,14 @@
 //! Stored snapshots, and the pruning that they allow.
 
 use std::collections::BTreeMap;
-use std::sync::OnceLock;
 use std::time::Duration;
 
 use interlane_availability::{
-    announce_retention, fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, list_snapshots,
-    upload_snapshot,
+    announce_retention, fetch_older_snapshot_listing, fetch_snapshot_chunk, list_snapshots, upload_snapshot,
 };
-use interlane_network::Direction;
-use interlane_primitives::{ChainId, ChainSpec, Height, NodeKey, RegistryOperation};
+use interlane_primitives::{Height, NodeKey, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
-use interlane_wire::base::SubscribeBase;
-use interlane_wire::storage::{AnnounceRetention, SnapshotDescriptor, UploadBatches, UploadSnapshotChunk};
+use interlane_wire::storage::{AnnounceRetention, SnapshotDescriptor, UploadSnapshotChunk};
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
 
@@ -254,127 +250,6 @@ fn one_peers_backlog_of_chunks_does_not_delay_an_upload() {
 }
 
 #[test]
-fn prunes_only_below_the_snapshots_of_a_threshold_of_verifiers() {
-    Simulation::run(2, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        let registry = &group.keys.genesis.registry;
-        group.order_batch(&create_batch(1)).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        let snapshot_height = group.order_batch(&create_batch(2)).await;
-        group.order_batch(&create_batch(3)).await;
-        group.order_batch(&create_batch(4)).await;
-
-        group.upload_snapshot(&group.keys.verifiers[0], u64::MAX, u64::MAX).await.unwrap();
-        simulation.sleep(PRUNING_DELAY).await;
-        assert!(group.has_batch(0, &create_batch(1)).await, "one lying verifier caused pruning");
-        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, 0);
-
-        group.upload_snapshot(&group.keys.verifiers[1], snapshot_height, 2).await.unwrap();
-        simulation.sleep(PRUNING_DELAY).await;
-        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, snapshot_height);
-        for index in 0..4 {
-            assert!(!group.has_batch(index, &create_batch(1)).await);
-            assert!(group.has_batch(index, &create_batch(3)).await);
-        }
-
-        // A member with an empty disk joins although no peer has the first batch.
-        simulation.wipe_disk("base-3");
-        group.restart_member(3).await;
-        assert!(group.has_batch(3, &create_batch(3)).await);
-        assert_eq!(list_snapshots(&group.sequencer, &group.members[3..], CHAIN).await.len(), 2);
-    });
-}
-
-#[test]
-fn a_snapshot_with_a_false_block_number_does_not_stop_pruning() {
-    Simulation::run(3, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        group.order_batch(&create_batch(1)).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        let snapshot_height = group.order_batch(&create_batch(2)).await;
-        group.order_batch(&create_batch(3)).await;
-        group.upload_snapshot(&group.keys.verifiers[0], 0, u64::MAX).await.unwrap();
-        for key in &group.keys.verifiers[1..] {
-            group.upload_snapshot(key, snapshot_height, 2).await.unwrap();
-        }
-        simulation.sleep(PRUNING_DELAY).await;
-        assert_eq!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await, snapshot_height);
-        assert!(!group.has_batch(0, &create_batch(1)).await && group.has_batch(0, &create_batch(3)).await);
-    });
-}
-
-#[test]
-fn an_earlier_upload_of_the_same_bytes_does_not_shorten_the_retention_of_a_batch() {
-    Simulation::run(4, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        let batch = create_batch(2);
-        group.order_batch(&create_batch(0)).await;
-        group.sequencer.call(group.members[3], &group.create_upload(&batch), TIMEOUT).await.unwrap();
-        simulation.sleep(PRUNING_DELAY).await;
-        let (snapshot_height, absent) = (group.order_batch(&create_batch(1)).await, group.members[3]);
-        group.sequencer.intercept_requests::<UploadBatches>(Direction::Outgoing, move |member, upload| {
-            (member != absent).then_some(upload)
-        });
-        group.order_batch(&batch).await;
-        group.order_batch(&create_batch(3)).await;
-        for key in &group.keys.verifiers {
-            group.upload_snapshot(key, snapshot_height, 2).await.unwrap();
-        }
-        simulation.sleep(PRUNING_DELAY).await;
-        assert!(!group.has_batch(3, &create_batch(0)).await);
-        assert!(group.has_batch(3, &batch).await);
-    });
-}
-
-#[test]
-fn a_restarted_member_releases_no_block_of_a_rollup_that_it_does_not_know_yet() {
-    Simulation::run(5, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        let (registry, id) = (&group.keys.genesis.registry, ChainId(CHAIN.0 + 2));
-        let spec = ChainSpec { id, name: "added".into(), genesis: Default::default(), ..registry.chains[1].clone() };
-        group.change_registry(RegistryOperation::AddChain(spec)).await;
-        let mut upload = group.create_upload(&create_batch(0));
-        upload.manifest.batches[0].chain = id;
-        let input_height = group.order_uncommitted_batch(&upload).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        for index in 0..4 {
-            let start = group.start_prepared_member(index, |network| {
-                network.intercept_responses::<SubscribeBase>(Direction::Incoming, |_, _| None);
-            });
-            start.await;
-        }
-        for _ in 0..100 {
-            simulation.sleep(Duration::from_millis(10)).await;
-            assert!(fetch_rebuild_height(&group.sequencer, registry).await < input_height);
-        }
-    });
-}
-
-#[test]
-fn no_snapshots_replace_an_uncommitted_batch() {
-    Simulation::run(6, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        group.order_batch(&create_batch(0)).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        let input_height = group.order_uncommitted_batch(&group.create_upload(&create_batch(1))).await;
-        group.order_uncommitted_batch(&group.create_upload(&create_batch(2))).await;
-        for key in &group.keys.verifiers {
-            group.upload_snapshot(key, u64::MAX, u64::MAX).await.unwrap();
-        }
-        simulation.sleep(PRUNING_DELAY).await;
-        group.restart_member(2).await;
-        simulation.wipe_disk("base-3");
-        group.restart_member(3).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        for index in 0..4 {
-            assert!(!group.has_batch(index, &create_batch(0)).await, "member {index}");
-            assert!(group.has_batch(index, &create_batch(1)).await, "member {index}");
-        }
-        assert!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await < input_height);
-    });
-}
-
-#[test]
 fn the_verifiers_of_a_frozen_rollup_cannot_replace_their_snapshots() {
     Simulation::run(7, |simulation| async move {
         let group = Group::start(simulation, Some(0)).await;
@@ -382,45 +257,6 @@ fn the_verifiers_of_a_frozen_rollup_cannot_replace_their_snapshots() {
         group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
         let error = group.upload_snapshot(&group.keys.verifiers[0], 2, 0).await.unwrap_err();
         assert!(error.last_error.contains("is frozen"), "{error}");
-    });
-}
-
-#[test]
-fn pruning_passes_a_frozen_rollup_once_every_verifier_has_uploaded_its_last_block() {
-    Simulation::run(8, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        let (registry, verifiers) = (&group.keys.genesis.registry, &group.keys.verifiers);
-        let first_height = group.order_batch(&create_batch(0)).await;
-        for key in verifiers {
-            group.upload_snapshot(key, first_height, 1).await.unwrap();
-        }
-        let last_height = group.order_batch(&create_batch(1)).await;
-        simulation.sleep(PRUNING_DELAY).await;
-        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
-        group.upload_snapshot(&verifiers[0], last_height, 3).await.unwrap_err();
-        for key in &verifiers[..2] {
-            group.upload_snapshot(key, last_height, 2).await.unwrap();
-        }
-        let listed = list_snapshots(&group.sequencer, &group.members, CHAIN).await;
-        assert_eq!(Vec::from_iter(listed.iter().map(|descriptor| descriptor.value.block_number)), [1; 3]);
-        assert_eq!(fetch_rebuild_height(&group.sequencer, registry).await, first_height);
-
-        group.upload_snapshot(&verifiers[2], last_height, 2).await.unwrap();
-        assert!(fetch_rebuild_height(&group.sequencer, registry).await > last_height);
-        group.upload_snapshot(&verifiers[0], last_height + 1, 2).await.unwrap_err();
-    });
-}
-
-// Expected to fail: KNOWN-9 in the README's known issues.
-#[test]
-#[should_panic(expected = "KNOWN-9")]
-fn validators_prune_past_the_uncommitted_input_of_a_frozen_rollup() {
-    Simulation::run(9, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        let input_height = group.order_uncommitted_batch(&group.create_upload(&create_batch(0))).await;
-        group.change_registry(RegistryOperation::FreezeChain(CHAIN)).await;
-        simulation.sleep(TIMEOUT).await;
-        assert!(fetch_rebuild_height(&group.sequencer, &group.keys.genesis.registry).await > input_height, "KNOWN-9");
     });
 }
 
@@ -462,29 +298,5 @@ fn a_snapshot_with_a_false_position_is_deleted_after_the_revocation_of_its_signe
         }
         let hash = SnapshotDescriptor::hash_chunk(&create_chunks(u64::MAX)[1]);
         assert!(fetch_snapshot_chunk(&group.sequencer, &group.members, CHAIN, hash).await.is_err());
-    });
-}
-
-#[test]
-fn pruning_passes_a_corrupt_segment() {
-    Simulation::run(12, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
-        for seed in 0..3 {
-            group.order_batch(&create_batch(seed)).await;
-        }
-        simulation.sleep(PRUNING_DELAY).await;
-        let height = group.order_batch(&create_batch(3)).await;
-        let (runtime, names) = (OnceLock::new(), ["0000000000.v1.segment", "0000000001.v1.segment"]);
-        let start = group.start_prepared_member(0, |network| drop(runtime.set(network.runtime().clone())));
-        start.await;
-        simulation.sleep(TIMEOUT).await;
-        let directory = runtime.get().unwrap().open_directory("batches").unwrap();
-        directory.open_file(names[0]).unwrap().write_at(100, &[0xff]).unwrap();
-        for key in &group.keys.verifiers {
-            group.upload_snapshot(key, height, 4).await.unwrap();
-        }
-        simulation.sleep(PRUNING_DELAY).await;
-        let remaining = directory.list_files().unwrap();
-        assert!(!remaining.iter().any(|name| names.contains(&name.as_str())), "{remaining:?}");
     });
 }

@@ -2,19 +2,23 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use interlane_follower::{BaseClient, BaseEvent, BaseFeed, BaseView};
-use interlane_network::{Network, NetworkError};
+use interlane_network::{Direction, Network, NetworkError};
 use interlane_primitives::{
     Attestation, BatchInfo, Block, ChainId, ChainIndex, ChainRecord, Commitment, CommitmentReport, Fault, FaultRequest,
-    Hash, Hashable, Header, InputContent, NodeId, NodeKey, RulesVersion, Slot, Usage,
+    Hash, Hashable, Header, HistoryClaim, HistoryPolicy, HistorySignal, InputContent, NodeId, NodeKey, RulesVersion,
+    Slot, Usage,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
 use interlane_validator::{Config, Handle};
 use interlane_wire::Method;
-use interlane_wire::base::{ChainFilter, GetBlocks, PostAttestation, PostFault, PostSlots};
+use interlane_wire::base::{
+    ChainFilter, GetBlocks, GetHistoryTable, PostAttestation, PostFault, PostHistorySignals, PostSlots,
+};
 use parking_lot::Mutex;
 
 pub const HOSTS: [&str; 4] = ["base-0", "base-1", "base-2", "base-3"];
@@ -33,6 +37,10 @@ pub struct Cluster {
     pub feed: BaseFeed,
     /// Every event of `feed` so far.
     pub events: Vec<BaseEvent>,
+    /// Makes the validators that start from now on join as before the first floor, when no header vouches for a snapshot.
+    pub hides_floor: bool,
+    /// The highest height that the archiver of [`Self::start_with_retention`] signals.
+    pub max_archived_height: Arc<AtomicU64>,
     fault_count: u64,
     signer_networks: Mutex<BTreeMap<NodeId, Network>>,
 }
@@ -58,11 +66,43 @@ impl Cluster {
             client,
             feed,
             events,
+            hides_floor: false,
+            max_archived_height: Arc::default(),
             fault_count: 0,
             signer_networks,
         };
         cluster.start_all_validators().await;
         cluster
+    }
+
+    /// Starts a network with the shortest retention, whose floor stops at `max_archived_height`.
+    pub async fn start_with_retention(simulation: Simulation, config: Config) -> Self {
+        let mut keys = TestNetwork::new(1);
+        (keys.genesis.parameters.proof_window, keys.genesis.parameters.max_unfinalized_blocks) = (100, 20);
+        keys.genesis.registry.rules.history = HistoryPolicy {
+            retention_ms: Some(1),
+            snapshot_interval_ms: 1,
+            archivers: vec![keys.operator.id()],
+            archive_threshold: 1,
+        };
+        let cluster = Self::start_with(simulation, keys, config).await;
+        let (network, client) = (cluster.get_network(&cluster.keys.operator), cluster.client.clone());
+        let max_height = cluster.max_archived_height.clone();
+        cluster.simulation.runtime().spawn(async move {
+            loop {
+                network.runtime().sleep(Duration::from_secs(1)).await;
+                let Ok((finalized, _)) = client.fetch_history(0).await else { continue };
+                let height = finalized.block().height;
+                let claim = HistoryClaim::Archive(height.min(max_height.load(Ordering::Relaxed)));
+                let signal = network.key().sign(network.network_id(), HistorySignal { claim, height });
+                network.broadcast(&client.get_validators(), &PostHistorySignals(vec![signal]));
+            }
+        });
+        cluster
+    }
+
+    pub fn set_max_archived_height(&self, height: u64) {
+        self.max_archived_height.store(height, Ordering::Relaxed);
     }
 
     pub async fn start_all_validators(&mut self) {
@@ -74,6 +114,12 @@ impl Cluster {
 
     pub async fn start_validator(&mut self, index: usize) {
         let network = self.start_endpoint(HOSTS[index], &self.keys.validators[index]);
+        if self.hides_floor {
+            network.intercept_responses::<GetHistoryTable>(Direction::Incoming, |_, mut proof| {
+                proof.finality.headers.clear();
+                Some(proof)
+            });
+        }
         let handle =
             interlane_validator::start(&network, Arc::new(self.keys.genesis.clone()), self.config.clone()).await;
         self.validators.insert(index, (handle.unwrap(), network));

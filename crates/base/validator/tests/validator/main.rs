@@ -9,6 +9,7 @@ mod epochs;
 mod forced;
 mod lying_validators;
 mod peers;
+mod pins;
 mod rebuilds;
 mod recovery;
 mod reorgs;

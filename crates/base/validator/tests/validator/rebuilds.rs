@@ -6,52 +6,51 @@ use std::time::Duration;
 use interlane_network::Direction;
 use interlane_primitives::Height;
 use interlane_runtime::simulation::{FileDamage, Simulation};
-use interlane_settlement::testing::TestNetwork;
 use interlane_validator::Config;
 use interlane_wire::base::{
     CertifiedHeader, GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo,
 };
 use interlane_wire::log::{GetLogEntries, LogEntry};
-use interlane_wire::storage::GetRebuildHeight;
 use interlane_wire::{Method, Refusal};
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
 use crate::recovery::halt_after_notarization;
 
-/// With the headers that its proofs may cite, the rollup needs the blocks above height 1280.
-const REBUILD_HEIGHT: Height = 1500;
-const EARLIEST_HEIGHT: Height = 1281;
+/// The floor stops at the last step below this height.
+const ARCHIVED_HEIGHT: Height = 1500;
+pub const EARLIEST_HEIGHT: Height = 1281;
 
-fn serve_rebuild_height(cluster: &Cluster, index: usize, height: Height) {
-    cluster.validators[&index].1.serve_calls(move |_, GetRebuildHeight| std::future::ready(Ok(height)));
+/// Runs `test` with each way of trusting a snapshot: by a header, and as before the first floor.
+fn run_with_and_without_floor<F: Future<Output = ()> + 'static>(seed: u64, test: fn(Simulation, bool) -> F) {
+    for hides_floor in [false, true] {
+        Simulation::run(seed, move |simulation| test(simulation, hides_floor));
+    }
 }
 
-async fn restart_validator(cluster: &mut Cluster, index: usize, retention_ms: Option<u64>) {
+pub async fn restart_validator(cluster: &mut Cluster, index: usize, retention_ms: Option<u64>) {
     cluster.config = Config { retention_ms, ..Config::default() };
     cluster.start_validator(index).await;
-    serve_rebuild_height(cluster, index, REBUILD_HEIGHT);
     cluster.wait_until_ready().await;
 }
 
-async fn start_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
-    let mut keys = TestNetwork::new(1);
-    (keys.genesis.parameters.proof_window, keys.genesis.parameters.max_unfinalized_blocks) = (100, 20);
-    let mut cluster = Cluster::start_with(simulation, keys, Config::default()).await;
+pub async fn start_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
+    let mut cluster = Cluster::start_with_retention(simulation, Config::default()).await;
+    cluster.set_max_archived_height(ARCHIVED_HEIGHT);
     for (index, retention_ms) in retentions_ms.into_iter().enumerate() {
         restart_validator(&mut cluster, index, retention_ms).await;
     }
     cluster
 }
 
-/// Returns a cluster in which the validators with a retention have pruned all that the rollup does not need.
+/// Returns a cluster in which the validators with a retention have pruned up to the floor.
 async fn start_pruned_cluster(simulation: Simulation, retentions_ms: [Option<u64>; 4]) -> Cluster {
     let mut cluster = start_cluster(simulation, retentions_ms).await;
     cluster.finalize_blocks(2100).await;
     cluster
 }
 
-async fn assert_holds_blocks_from(cluster: &Cluster, index: usize, expected_height: Height) {
+pub async fn assert_holds_blocks_from(cluster: &Cluster, index: usize, expected_height: Height) {
     assert_eq!(cluster.call(index, &GetBaseStatus).await.unwrap().earliest_height, expected_height);
     let blocks = cluster.call(index, &GetBlocks { start_height: expected_height.max(1), count: 256 }).await.unwrap();
     assert_eq!(blocks.len(), 256);
@@ -59,8 +58,9 @@ async fn assert_holds_blocks_from(cluster: &Cluster, index: usize, expected_heig
 
 #[test]
 fn rebuilding_validators_in_turn_keeps_every_block_that_a_rollup_needs() {
-    Simulation::run(1, |simulation| async move {
+    run_with_and_without_floor(1, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        cluster.hides_floor = hides_floor;
         for index in [0, 1, 2, 3, 0] {
             simulation.wipe_disk(HOSTS[index]);
             restart_validator(&mut cluster, index, Some(1)).await;
@@ -71,8 +71,9 @@ fn rebuilding_validators_in_turn_keeps_every_block_that_a_rollup_needs() {
 
 #[test]
 fn rebuilt_validator_without_retention_copies_the_history_of_the_one_peer_that_has_it() {
-    Simulation::run(2, |simulation| async move {
+    run_with_and_without_floor(2, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation.clone(), [None, None, Some(1), Some(1)]).await;
+        cluster.hides_floor = hides_floor;
         assert_holds_blocks_from(&cluster, 2, EARLIEST_HEIGHT).await;
         simulation.wipe_disk(HOSTS[0]);
         // The entries from the only peer that has them arrive after the validator has compared the snapshots.
@@ -90,8 +91,9 @@ fn rebuilt_validator_without_retention_copies_the_history_of_the_one_peer_that_h
 
 #[test]
 fn peer_that_hides_its_old_snapshots_cannot_make_a_rebuilt_validator_skip_needed_blocks() {
-    Simulation::run(3, |simulation| async move {
+    run_with_and_without_floor(3, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        cluster.hides_floor = hides_floor;
         cluster.validators[&1].1.intercept_responses::<ListSettlementSnapshots>(Direction::Outgoing, |_, snapshots| {
             Some(vec![snapshots[1]])
         });
@@ -103,8 +105,9 @@ fn peer_that_hides_its_old_snapshots_cannot_make_a_rebuilt_validator_skip_needed
 
 #[test]
 fn log_floor_that_is_far_from_its_snapshot_is_refused() {
-    Simulation::run(15, |simulation| async move {
+    run_with_and_without_floor(15, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        cluster.hides_floor = hides_floor;
         let mut floors = cluster.events.iter().filter_map(|event| {
             Some(CertifiedHeader { header: event.block.header.clone(), certificate: event.block.certificate.clone()? })
         });
@@ -154,11 +157,9 @@ async fn halt_with_unequal_pruning(simulation: &Simulation) -> Cluster {
     let mut cluster = start_cluster(simulation.clone(), [Some(1), Some(40_000), Some(1), Some(1)]).await;
     cluster.finalize_blocks(300).await;
     simulation.kill_process(HOSTS[2]);
+    cluster.set_max_archived_height(Height::MAX);
     let mut earliest_heights = [0; 2];
     while earliest_heights[1] <= EARLIEST_HEIGHT || earliest_heights[0] == earliest_heights[1] {
-        for index in [0, 1, 3] {
-            serve_rebuild_height(&cluster, index, Height::MAX);
-        }
         cluster.finalize_blocks(64).await;
         for (index, height) in earliest_heights.iter_mut().enumerate() {
             *height = cluster.call(index, &GetBaseStatus).await.unwrap().earliest_height;
@@ -166,14 +167,14 @@ async fn halt_with_unequal_pruning(simulation: &Simulation) -> Cluster {
     }
     simulation.kill_process(HOSTS[3]);
     cluster.validators.remove(&3);
-    [0, 1].into_iter().for_each(|index| serve_rebuild_height(&cluster, index, 0));
     cluster
 }
 
 #[test]
 fn validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has() {
-    Simulation::run(5, |simulation| async move {
+    run_with_and_without_floor(5, |simulation, hides_floor| async move {
         let mut cluster = halt_with_unequal_pruning(&simulation).await;
+        cluster.hides_floor = hides_floor;
         let expected_height = cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height;
         restart_validator(&mut cluster, 2, Some(1)).await;
         assert_holds_blocks_from(&cluster, 2, expected_height).await;
@@ -182,17 +183,22 @@ fn validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has() {
 
 #[test]
 fn forced_rejoin_resumes_a_pruned_log_whose_highest_certificate_is_a_notarization() {
-    Simulation::run(14, |simulation| async move {
+    run_with_and_without_floor(14, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation, [Some(1); 4]).await;
+        cluster.hides_floor = hides_floor;
         halt_after_notarization(&cluster, 110).await;
         cluster.start_all_validators().await;
     });
 }
 
 /// Restarts a pruned cluster in which validators 0 and 1 have lost their data, and only validator 2 has recent blocks.
-async fn force_rejoin_with_one_current_survivor(simulation: &Simulation, stop_height: Height) -> Cluster {
+async fn force_rejoin_with_one_current_survivor(
+    simulation: &Simulation,
+    stop_height: Height,
+    hides_floor: bool,
+) -> Cluster {
     let mut cluster = start_cluster(simulation.clone(), [Some(1); 4]).await;
-    (0..4).for_each(|index| serve_rebuild_height(&cluster, index, Height::MAX));
+    cluster.set_max_archived_height(Height::MAX);
     cluster.finalize_blocks(stop_height).await;
     simulation.kill_process(HOSTS[3]);
     // The log is pruned in whole sections.
@@ -204,6 +210,7 @@ async fn force_rejoin_with_one_current_survivor(simulation: &Simulation, stop_he
         simulation.wipe_disk(host);
         simulation.start_process(host).open_key_directory().unwrap().write_file("force-rejoin", b"").unwrap();
     }
+    cluster.hides_floor = hides_floor;
     for index in 0..HOSTS.len() {
         cluster.start_validator(index).await;
     }
@@ -212,10 +219,10 @@ async fn force_rejoin_with_one_current_survivor(simulation: &Simulation, stop_he
 
 #[test]
 fn forced_rejoin_resumes_a_pruned_log_although_one_survivor_is_older_than_the_retention() {
-    // The stale survivor has pruned blocks itself only in the second run.
-    for stop_height in [100, 1500] {
+    // The stale survivor has pruned blocks itself only if it stops at the later height.
+    for (stop_height, hides_floor) in [(100, false), (1500, false), (100, true), (1500, true)] {
         Simulation::run(16, |simulation| async move {
-            let mut cluster = force_rejoin_with_one_current_survivor(&simulation, stop_height).await;
+            let mut cluster = force_rejoin_with_one_current_survivor(&simulation, stop_height, hides_floor).await;
             let expected_height = cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height;
             cluster.wait_until_ready().await;
             for index in 0..HOSTS.len() {
@@ -228,7 +235,7 @@ fn forced_rejoin_resumes_a_pruned_log_although_one_survivor_is_older_than_the_re
 #[test]
 fn forced_rejoin_refuses_a_survivors_snapshot_that_another_peer_contradicts() {
     Simulation::run(17, |simulation| async move {
-        let cluster = force_rejoin_with_one_current_survivor(&simulation, 100).await;
+        let cluster = force_rejoin_with_one_current_survivor(&simulation, 100, true).await;
         let height = cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height - 1;
         cluster.validators[&0].1.intercept_requests(Direction::Outgoing, |_, request: GetSettlementSnapshot| {
             panic!("validator 0 requests the contradicted snapshot at height {}", request.height)
@@ -270,16 +277,25 @@ fn altered_snapshot_that_only_one_peer_lists_is_refused() {
             snapshots[0].hash = hash;
             Some(snapshots)
         });
+        cluster.hides_floor = true;
         cluster.start_validator(2).await;
         simulation.sleep(Duration::from_secs(10)).await;
         assert!(cluster.validators[&2].0.get_head().height < height);
+
+        // With a floor, the other peer's snapshot is enough.
+        let expected_height = cluster.call(0, &GetBaseStatus).await.unwrap().earliest_height;
+        cluster.hides_floor = false;
+        restart_validator(&mut cluster, 2, Some(3_600_000)).await;
+        assert!(cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height > height + 1);
+        assert!(cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height <= expected_height);
     });
 }
 
 #[test]
 fn validator_without_retention_keeps_its_blocks_after_an_outage_beyond_the_retention_of_its_peers() {
-    Simulation::run(7, |simulation| async move {
+    run_with_and_without_floor(7, |simulation, hides_floor| async move {
         let mut cluster = start_cluster(simulation.clone(), [None, Some(1), Some(1), Some(1)]).await;
+        cluster.hides_floor = hides_floor;
         cluster.finalize_blocks(300).await;
         simulation.kill_process(HOSTS[0]);
         cluster.finalize_blocks(900).await;
@@ -377,8 +393,9 @@ fn certificates_that_are_cut_from_an_old_section_are_restored() {
 
 #[test]
 fn snapshot_that_takes_longer_than_its_timeout_arrives_over_a_narrow_link() {
-    Simulation::run(12, |simulation| async move {
+    run_with_and_without_floor(12, |simulation, hides_floor| async move {
         let mut cluster = start_pruned_cluster(simulation.clone(), [Some(1); 4]).await;
+        cluster.hides_floor = hides_floor;
         const PADDING_BYTES: usize = 10 << 20;
         for (_, network) in cluster.validators.values() {
             network.intercept_responses::<GetSettlementSnapshot>(Direction::Outgoing, |_, mut snapshot| {

@@ -1,17 +1,14 @@
 //! Power losses, lost and full disks, pruning and wrong clocks.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use interlane_network::Direction;
 use interlane_primitives::Hash;
 use interlane_runtime::simulation::Simulation;
-use interlane_settlement::testing::TestNetwork;
 use interlane_validator::{Config, StartError};
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetSettlementSnapshot};
 use interlane_wire::log::ConsensusMessage;
-use interlane_wire::storage::GetRebuildHeight;
 
 use crate::cluster::{Cluster, HOSTS, assert_refused, follow_from_genesis};
 
@@ -71,17 +68,10 @@ fn validator_with_an_old_disk_offers_no_checkpoint_until_it_has_caught_up() {
 }
 
 #[test]
-fn retention_respects_the_rebuild_height_and_an_empty_validator_joins_despite_a_lying_peer() {
+fn retention_respects_the_floor_and_an_empty_validator_joins_despite_a_lying_peer() {
     Simulation::run(4, |simulation| async move {
-        let mut keys = TestNetwork::new(1);
-        (keys.genesis.parameters.proof_window, keys.genesis.parameters.max_unfinalized_blocks) = (100, 20);
         let config = Config { retention_ms: Some(1), ..Config::default() };
-        let mut cluster = Cluster::start_with(simulation.clone(), keys, config).await;
-        let rebuild_height = Arc::new(AtomicU64::new(0));
-        for (_, network) in cluster.validators.values() {
-            let height = rebuild_height.clone();
-            network.serve_calls(move |_, GetRebuildHeight| std::future::ready(Ok(height.load(Ordering::Relaxed))));
-        }
+        let mut cluster = Cluster::start_with_retention(simulation.clone(), config).await;
         // Snapshots are downloaded from the peer with the lowest id first.
         let liar = (1..4).min_by_key(|&index| cluster.keys.validators[index].id()).unwrap();
         cluster.validators[&liar].1.intercept_responses::<GetSettlementSnapshot>(
@@ -96,7 +86,7 @@ fn retention_respects_the_rebuild_height_and_an_empty_validator_joins_despite_a_
         cluster.order_slot().await;
         cluster.finalize_blocks(1800).await;
         assert_eq!(cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height, 0);
-        rebuild_height.store(u64::MAX, Ordering::Relaxed);
+        cluster.set_max_archived_height(u64::MAX);
         cluster.finalize_blocks(300).await;
         assert!(follow_from_genesis(&cluster.client).next().await.is_err());
 
