@@ -60,7 +60,6 @@ impl Services {
         let NodeSetup { role, network, genesis, mut settings, .. } = setup.clone();
         settings.base.retention_ms = settings.base.retention_ms.or(settings.retention_ms);
         settings.storage.retention_ms = settings.storage.retention_ms.or(settings.retention_ms);
-        settings.storage.rollup_retention_ms = settings.rollup.retention_ms.or(settings.retention_ms);
         let mut services = Self {
             is_verifier: role == Role::Verifier,
             disk_health: network.runtime().disk_health().clone(),

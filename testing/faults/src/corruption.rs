@@ -44,8 +44,6 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<sequencer::ShareSlotPart>,
         corrupt_method::<storage::UploadBatches>,
         corrupt_method::<storage::GetBatches>,
-        corrupt_method::<storage::OfferSnapshot>,
-        corrupt_method::<storage::UploadSnapshotChunk>,
         corrupt_method::<storage::ListStoredSnapshots>,
         corrupt_method::<storage::GetStoredSnapshotChunk>,
     ];

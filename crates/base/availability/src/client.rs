@@ -1,33 +1,20 @@
 //! Requests to a storage group, of whose 3f+1 members f may be silent or lie.
 
-use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use interlane_network::{Encoded, Network, NetworkError};
-use interlane_primitives::{
-    AvailabilityCertificate, Batch, Bytes, ChainId, Hash, Hashable, NodeId, SignatureVerifier, Signed,
-    get_fault_tolerance, get_quorum,
-};
-use interlane_wire::storage::{
-    AnnounceRetention, GetBatches, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots,
-    MAX_REQUESTED_BATCHES, MAX_SNAPSHOT_CHUNK_BYTES, OfferSnapshot, SnapshotDescriptor, UploadBatches,
-    UploadSnapshotChunk,
-};
-use interlane_wire::{Method, Refusal};
+use interlane_network::{Encoded, Network};
+use interlane_primitives::{AvailabilityCertificate, Batch, Hash, Hashable, NodeId, SignatureVerifier, get_quorum};
+use interlane_wire::Method;
+use interlane_wire::storage::{GetBatches, MAX_REQUESTED_BATCHES, UploadBatches};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(10);
-/// Descriptors that are read from one member's list.
-const MAX_LISTED_SNAPSHOTS: usize = 64;
-/// The same for older snapshots, of which a member keeps up to 11 for each verifier and each of three retentions.
-const MAX_LISTED_OLDER_SNAPSHOTS: usize = 256;
 
 /// No member of the group returned the data. Unless it was pruned, a later attempt can succeed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -128,7 +115,7 @@ async fn fetch_missing_batches(
 }
 
 /// Runs `query`, which sends requests of `M`, on the members in random order until one succeeds.
-async fn query_members<M: Method, T, F: Future<Output = Option<T>>>(
+pub(crate) async fn query_members<M: Method, T, F: Future<Output = Option<T>>>(
     network: &Network,
     group: &[NodeId],
     query: impl Fn(NodeId) -> F,
@@ -137,136 +124,4 @@ async fn query_members<M: Method, T, F: Future<Output = Option<T>>>(
     members.shuffle(&mut network.runtime().create_rng());
     let attempt = |member| query(member).map(|result| result.ok_or(()));
     network.hedge_requests::<M, _, _, _>(members, attempt, |_, _| false).await.ok()
-}
-
-/// The rate from one verifier to one member, which leaves most of the link to attestations. The reference load needs
-/// about half of it (`journal/decisions/incremental-snapshots.md`).
-const SNAPSHOT_BYTES_PER_SECOND: f64 = 8e6;
-
-/// Stores this verifier's snapshot on at least a quorum of `group`.
-///
-/// `chunks` are those that its previous snapshot does not have, by hash. A member that lacks any other chunk does not
-/// count towards the quorum, and copies the snapshot from its peers later.
-pub async fn upload_snapshot(
-    network: &Network,
-    group: &[NodeId],
-    descriptor: SnapshotDescriptor,
-    chunks: &BTreeMap<Hash, Bytes>,
-) -> Result<(), QuorumError> {
-    let offer = OfferSnapshot(network.key().sign(network.network_id(), descriptor));
-    let results = join_all(group.iter().map(|&member| send_snapshot(network, member, &offer, chunks))).await;
-    match results.into_iter().filter_map(Result::err).nth(get_fault_tolerance(group.len())) {
-        Some(error) => Err(QuorumError { quorum: get_quorum(group.len()), last_error: error.to_string() }),
-        None => Ok(()),
-    }
-}
-
-/// Tells `group` the retention of this verifier of `chain`. The call with each upload reaches a member that has missed one.
-pub async fn announce_retention(network: &Network, group: &[NodeId], chain: ChainId, retention_ms: Option<u64>) {
-    let request = AnnounceRetention { chain, retention_ms };
-    join_all(group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
-}
-
-async fn send_snapshot(
-    network: &Network,
-    member: NodeId,
-    offer: &OfferSnapshot,
-    chunks: &BTreeMap<Hash, Bytes>,
-) -> Result<(), NetworkError> {
-    let descriptor = &offer.0.value;
-    let missing = network.call(member, offer, TRANSFER_TIMEOUT).await?;
-    for (hash, chunk) in chunks {
-        if missing.contains(hash) {
-            let request = UploadSnapshotChunk { chain: descriptor.chain, chunk: chunk.clone() };
-            let pause =
-                network.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_BYTES_PER_SECOND));
-            network.call(member, &request, TRANSFER_TIMEOUT).await?;
-            pause.await;
-        }
-    }
-    match network.call(member, offer, TRANSFER_TIMEOUT).await?.len() {
-        0 => Ok(()),
-        missing_count => Err(Refusal::Unavailable(format!("{missing_count} uploaded chunks are missing")).into()),
-    }
-}
-
-/// The snapshots of one chain that a storage group lists.
-#[derive(Default)]
-pub struct SnapshotListing {
-    /// Newest first.
-    pub snapshots: Vec<ListedSnapshot>,
-    /// Whether a quorum has answered. Otherwise, the group may hold further snapshots.
-    pub has_quorum: bool,
-    /// Whether every member has answered.
-    pub is_complete: bool,
-}
-
-/// A snapshot that at least one member lists. Only its signature is checked, and not who has made it.
-pub struct ListedSnapshot {
-    pub descriptor: Signed<SnapshotDescriptor>,
-    /// Whether f+1 members list it, so that a correct one has stored it for a current or former verifier.
-    pub is_confirmed: bool,
-    /// Those that list it.
-    pub members: BTreeSet<NodeId>,
-}
-
-/// Asks every member of `group` for its snapshots of `chain`. The caller checks their content.
-pub async fn fetch_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
-    fetch_listing(network, group, chain, ListStoredSnapshots(chain), MAX_LISTED_SNAPSHOTS).await
-}
-
-/// Like [`fetch_snapshot_listing`], for the snapshots that members keep as starts of a replay.
-pub async fn fetch_older_snapshot_listing(network: &Network, group: &[NodeId], chain: ChainId) -> SnapshotListing {
-    fetch_listing(network, group, chain, ListOlderSnapshots(chain), MAX_LISTED_OLDER_SNAPSHOTS).await
-}
-
-async fn fetch_listing(
-    network: &Network,
-    group: &[NodeId],
-    chain: ChainId,
-    request: impl Method<Response = Vec<Signed<SnapshotDescriptor>>>,
-    max_count: usize,
-) -> SnapshotListing {
-    let responses = join_all(group.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
-    let mut lists =
-        Vec::from_iter(group.iter().zip(responses).filter_map(|(&member, list)| Some((member, list.ok()?))));
-    lists.iter_mut().for_each(|(_, list)| list.truncate(max_count));
-    let mut snapshots = Vec::<ListedSnapshot>::new();
-    for descriptor in lists.iter().flat_map(|(_, list)| list) {
-        let is_new = descriptor.value.chain == chain && snapshots.iter().all(|listed| listed.descriptor != *descriptor);
-        if is_new && descriptor.verify(&network.network_id()).is_ok() {
-            let members = lists.iter().filter_map(|(member, list)| list.contains(descriptor).then_some(*member));
-            let members = BTreeSet::from_iter(members);
-            snapshots.push(ListedSnapshot {
-                descriptor: descriptor.clone(),
-                is_confirmed: members.len() > get_fault_tolerance(group.len()),
-                members,
-            });
-        }
-    }
-    snapshots.sort_by_key(|listed| Reverse(listed.descriptor.value.block_number));
-    SnapshotListing {
-        snapshots,
-        has_quorum: lists.len() >= get_quorum(group.len()),
-        is_complete: lists.len() == group.len(),
-    }
-}
-
-/// Returns only the descriptors of [`fetch_snapshot_listing`].
-pub async fn list_snapshots(network: &Network, group: &[NodeId], chain: ChainId) -> Vec<Signed<SnapshotDescriptor>> {
-    fetch_snapshot_listing(network, group, chain).await.snapshots.into_iter().map(|listed| listed.descriptor).collect()
-}
-
-/// Returns the chunk with `hash` of a listed snapshot of `chain`.
-pub async fn fetch_snapshot_chunk(
-    network: &Network,
-    group: &[NodeId],
-    chain: ChainId,
-    hash: Hash,
-) -> Result<Bytes, FetchError> {
-    let fetch_chunk = |member| async move {
-        let chunk = network.call(member, &GetStoredSnapshotChunk { chain, hash }, TRANSFER_TIMEOUT).await.ok()?;
-        (chunk.len() <= MAX_SNAPSHOT_CHUNK_BYTES && SnapshotDescriptor::hash_chunk(&chunk) == hash).then_some(chunk)
-    };
-    query_members::<GetStoredSnapshotChunk, _, _>(network, group, fetch_chunk).await.ok_or(FetchError::Chunk(hash))
 }

@@ -13,10 +13,10 @@ use interlane_wire::Refusal;
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
+use crate::legacy_snapshots::{Series, copy_chain_snapshots};
 use crate::node::StorageNode;
 use crate::progress::Progress;
 use crate::repair::{POLL_INTERVAL, RepairError};
-use crate::snapshot_repair::copy_chain_snapshots;
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
 
@@ -91,7 +91,7 @@ async fn scan_chunks(node: Arc<StorageNode>, mut scan: Scan<(ChainId, Hash)>) {
         let cursor = scan.wait_for_step().await;
         let chains = BTreeSet::from_iter(node.iter_rollups(&node.get_registry()).map(|(_, spec)| spec.id));
         let find_next_chunk = |&chain: &ChainId| {
-            let descriptors = node.snapshots.list_descriptors(chain).into_iter();
+            let descriptors = node.legacy_snapshots.list_descriptors(chain, Series::Newest).into_iter();
             let chunks = descriptors.flat_map(|descriptor| descriptor.value.chunk_hashes).map(|hash| (chain, hash));
             chunks.filter(|&chunk| Some(chunk) > cursor).min()
         };
@@ -101,7 +101,7 @@ async fn scan_chunks(node: Arc<StorageNode>, mut scan: Scan<(ChainId, Hash)>) {
             continue;
         };
         let read_chunk = move |node: &StorageNode| {
-            node.snapshots.read_chunk(chain, hash, || node.report_corruption(Corruption::Chunk(chain, hash)))
+            node.legacy_snapshots.read_chunk(chain, hash, || node.report_corruption(Corruption::Chunk(chain, hash)))
         };
         let chunk = node.access_disk(read_chunk).await.ok().flatten();
         scan.record_step(chunk.map_or(0, |chunk| chunk.len()), Some((chain, hash)));
@@ -152,10 +152,10 @@ async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> R
             Ok(spec) => copy_chain_snapshots(node, &registry, spec).await,
             Err(_) => Ok(()),
         },
-        Corruption::Chunk(chain, hash) if !node.snapshots.needs_chunk(chain, hash) => Ok(()),
+        Corruption::Chunk(chain, hash) if !node.legacy_snapshots.needs_chunk(chain, hash) => Ok(()),
         Corruption::Chunk(chain, hash) => {
             let chunk = fetch_snapshot_chunk(&node.network, &members, chain, hash).await?;
-            Ok(node.write_snapshots(move |snapshots| snapshots.replace_chunk(chain, &chunk)).await?)
+            Ok(node.access_disk(move |node| node.legacy_snapshots.write_chunk(chain, &chunk)).await?)
         }
     }
 }

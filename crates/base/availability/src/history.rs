@@ -70,7 +70,7 @@ pub(crate) async fn signal_snapshots(node: Arc<StorageNode>) {
                 continue;
             }
             let recorded_height = table.get_snapshots(index).last().map(|last| last.base_height);
-            let mut snapshots = node.list_held_snapshots(spec.id);
+            let mut snapshots = node.certified.list_snapshots(spec.id);
             snapshots.retain(|snapshot| Some(snapshot.base_height) > recorded_height);
             for &snapshot in &snapshots[snapshots.len().saturating_sub(MAX_SIGNALLED_SNAPSHOTS)..] {
                 let signal = HistorySignal { claim: HistoryClaim::Snapshot(snapshot), height: header.height };
@@ -111,7 +111,9 @@ impl StorageNode {
             return Err("storage waits until its snapshot signals from before the start have expired".into());
         }
         for (index, spec, _) in self.iter_snapshot_chains(&self.get_registry()) {
-            if let Some(missing) = table.get_snapshots(index).iter().find(|id| !self.holds_snapshot(spec.id, id)) {
+            if let Some(missing) =
+                table.get_snapshots(index).iter().find(|id| !self.certified.holds_snapshot(spec.id, id))
+            {
                 return Err(format!(
                     "storage lacks the snapshot of chain {} at height {}",
                     spec.id, missing.base_height

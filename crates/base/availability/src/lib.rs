@@ -10,33 +10,30 @@ mod client;
 mod corruption;
 mod gap;
 mod history;
+mod legacy_snapshots;
 mod membership;
 mod node;
-mod older_snapshots;
 mod progress;
 mod repair;
 mod retention;
 mod server;
 mod snapshot_pull;
-mod snapshot_repair;
-mod snapshot_store;
 mod unexpired_batches;
 mod upload_quota;
 mod uploads;
 
 use std::sync::Arc;
 
-pub use client::{
-    FetchError, ListedSnapshot, QuorumError, SnapshotListing, announce_retention, certify_batches, fetch_batches,
-    fetch_older_snapshot_listing, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots, upload_snapshot,
-};
+pub use client::{FetchError, QuorumError, certify_batches, fetch_batches};
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
-pub use older_snapshots::count_replayable_blocks;
+pub use legacy_snapshots::{
+    EXTRA_CHUNK_COUNT, ListedSnapshot, SnapshotListing, count_distinct_chunks, fetch_older_snapshot_listing,
+    fetch_snapshot_chunk, fetch_snapshot_listing, find_max_chunk_count,
+};
 use serde::{Deserialize, Serialize};
-pub use snapshot_store::{EXTRA_CHUNK_COUNT, count_distinct_chunks, find_max_chunk_count, find_threshold_value};
 use tokio::sync::mpsc;
 
 use crate::node::StorageNode;
@@ -48,9 +45,6 @@ pub struct Config {
     /// How long batches are kept. Those above the network's floor, and those that a chain pins, are kept regardless. The
     /// default keeps everything.
     pub retention_ms: Option<u64>,
-    /// The rollup nodes' retention. The node keeps the older snapshots that a replay of it needs.
-    #[serde(skip)]
-    pub rollup_retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
     /// Pause after each pass of the scans of all batches and snapshots for corruption.
@@ -59,12 +53,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            retention_ms: None,
-            rollup_retention_ms: None,
-            segment_size_bytes: 32 << 20,
-            scan_interval_ms: SCAN_INTERVAL.as_millis() as u64,
-        }
+        Self { retention_ms: None, segment_size_bytes: 32 << 20, scan_interval_ms: SCAN_INTERVAL.as_millis() as u64 }
     }
 }
 
@@ -112,9 +101,9 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(history::signal_snapshots(node.clone()));
     runtime.spawn(retention::follow_floor(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
-    runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
+    runtime.spawn(legacy_snapshots::repair_snapshots(node.clone()));
     interlane_snapshot::serve_snapshots(network, node.certified.clone());
-    runtime.spawn(snapshot_pull::pull_snapshots(node.clone()));
+    runtime.spawn(certified_snapshots::maintain_snapshots(node.clone()));
     corruption::start_scans(&node);
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));

@@ -10,10 +10,10 @@ use interlane_wire::Refusal;
 use interlane_wire::base::{ChainFilter, PostReadiness};
 use tracing::info;
 
+use crate::legacy_snapshots::copy_snapshots;
 use crate::node::StorageNode;
 use crate::progress::Progress;
 use crate::repair::RETRY_DELAY;
-use crate::snapshot_repair::copy_snapshots;
 
 /// Pause between two readiness signals.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);

@@ -9,6 +9,7 @@ use interlane_follower::{BaseClient, ViewWatch};
 use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeGroup, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
+use interlane_snapshot::SnapshotStore;
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
@@ -16,9 +17,9 @@ use tokio::sync::{Notify, Semaphore, mpsc};
 use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
 use crate::history::FinalizedHistory;
+use crate::legacy_snapshots::LegacySnapshots;
 use crate::membership::list_groups;
 use crate::progress::Progress;
-use crate::snapshot_store::SnapshotStore;
 use crate::upload_quota::UploadQuota;
 use crate::uploads::Write;
 use crate::{Config, StartError};
@@ -33,8 +34,8 @@ pub(crate) struct StorageNode {
     pub client: BaseClient,
     pub config: Config,
     pub batches: BatchStore,
-    pub certified: Arc<interlane_snapshot::SnapshotStore>,
-    pub snapshots: SnapshotStore,
+    pub certified: Arc<SnapshotStore>,
+    pub legacy_snapshots: LegacySnapshots,
     pub writes: mpsc::Sender<Write>,
     pub quota: Mutex<UploadQuota>,
     /// The indexes of the storage groups that `progress` covers. Only repair changes them.
@@ -54,17 +55,14 @@ pub(crate) struct StorageNode {
     pub has_unexpired_batches: AtomicBool,
     /// Signals that a corrupt batch was discarded without a replacement, or that the node has joined a group.
     pub discard_signal: Notify,
-    /// Whether the node has copied the snapshots that its groups held at its start.
+    /// Whether the node has copied the snapshots of earlier releases that its groups held at its start.
     pub has_snapshots: AtomicBool,
-    /// Held while a snapshot is copied, because each verifier has only one open offer.
+    /// Held while a snapshot of an earlier release is copied, or all of them are deleted.
     pub snapshot_copy_lock: tokio::sync::Mutex<()>,
     genesis_registry: Arc<Registry>,
     disk_requests: Semaphore,
     /// For the reads that anyone may request.
     pub read_permits: PeerPermits,
-    /// Gives each peer its turn at `snapshot_writer`.
-    pub upload_permits: PeerPermits,
-    snapshot_writer: Semaphore,
 }
 
 impl StorageNode {
@@ -76,9 +74,7 @@ impl StorageNode {
     ) -> Result<Self, StartError> {
         let batches = BatchStore::open(network.runtime(), config.segment_size_bytes)?;
         batches.set_archive_mode(config.retention_ms.is_none())?;
-        let directory = network.runtime().open_directory("stored-snapshots")?.without_damage_reports();
-        let snapshots =
-            SnapshotStore::open(directory, network.network_id(), config.clone(), genesis.parameters.block_time_ms)?;
+        let (legacy_snapshots, corruptions) = LegacySnapshots::open(network.runtime(), network.network_id())?;
         Ok(Self {
             network: network.clone(),
             client: BaseClient::new(network, genesis)?,
@@ -91,9 +87,9 @@ impl StorageNode {
             progress: Mutex::new(batches.read_progress()?),
             history: Mutex::default(),
             batches,
-            corruptions: Mutex::new(snapshots.list_lost_files()?),
-            certified: Arc::new(interlane_snapshot::SnapshotStore::open(network, Default::default())?),
-            snapshots,
+            corruptions: Mutex::new(corruptions),
+            certified: Arc::new(SnapshotStore::open(network, Default::default())?),
+            legacy_snapshots,
             writes,
             quota: Mutex::default(),
             base: OnceLock::new(),
@@ -105,8 +101,6 @@ impl StorageNode {
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
             read_permits: PeerPermits::new(DISK_REQUEST_COUNT, DISK_REQUEST_COUNT),
-            upload_permits: PeerPermits::new(1, 1),
-            snapshot_writer: Semaphore::new(1),
         })
     }
 
@@ -170,15 +164,6 @@ impl StorageNode {
     ) -> Result<T, Refusal> {
         let (_permit, node) = (self.disk_requests.acquire().await, self.clone());
         self.runtime().run_blocking(move || job(&node)).await.map_err(|error| convert_disk_error(&error))
-    }
-
-    /// Like [`Self::access_disk`], one at a time, so that many uploading verifiers delay no reader of batches.
-    pub async fn write_snapshots<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&SnapshotStore) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let _permit = self.snapshot_writer.acquire().await;
-        self.access_disk(|node| job(&node.snapshots)).await
     }
 
     pub fn get_readiness(&self) -> Result<(), String> {

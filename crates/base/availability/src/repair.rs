@@ -259,7 +259,8 @@ impl<'a> BlockComparison<'a> {
                         .committed_numbers
                         .get(&spec.id)
                         .is_some_and(|&number| input.number <= number)
-                        && [node.snapshots.get_coverage(spec), node.snapshots.get_former_coverage(spec)]
+                        && !block.header.rules.version.has(interlane_primitives::Feature::CertifiedHistory)
+                        && [node.legacy_snapshots.get_coverage(spec), node.legacy_snapshots.get_former_coverage(spec)]
                             .iter()
                             .any(|coverage| input.number <= coverage.block_number || height <= coverage.base_height);
                     let is_required = height > floor_height && !is_replaced;

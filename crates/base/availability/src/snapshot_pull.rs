@@ -1,21 +1,17 @@
 //! Stores the snapshot of each chain of this node's groups at each snapshot height, from the chain's verifiers.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
 use interlane_follower::FetchError;
 use interlane_primitives::{
-    ChainId, ChainIndex, ChainRecord, Feature, Height, HistoryTable, Inclusion, NodeGroup, Registry,
-    get_fault_tolerance,
+    ChainId, ChainIndex, ChainRecord, Feature, Height, Inclusion, NodeGroup, Registry, get_fault_tolerance,
 };
-use interlane_runtime::Task;
 use interlane_snapshot::{ChainTarget, SnapshotError, Target};
 use interlane_wire::base::{ChainFilter, Checkpoint};
-use parking_lot::Mutex;
 use tracing::{debug, warn};
 
+use crate::history::FinalizedHistory;
 use crate::node::StorageNode;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -24,52 +20,20 @@ const RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration
 /// A pull that has failed this often no longer continues, once there is a newer snapshot height.
 const MAX_FAILURE_COUNT: u32 = 3;
 
-/// What the tasks of the chains share.
-struct Schedule {
-    /// The newest snapshot height.
-    target: Arc<Target>,
-    interval: u64,
-    table: Arc<HistoryTable>,
-}
+/// The records at the newest snapshot height, which the first chain that needs them fetches for all.
+#[derive(Default)]
+pub(crate) struct Targets(tokio::sync::Mutex<Option<Arc<Target>>>);
 
-pub(crate) async fn pull_snapshots(node: Arc<StorageNode>) {
-    let (schedule, mut tasks) = (Arc::new(Mutex::new(None)), BTreeMap::new());
-    loop {
-        node.runtime().sleep(POLL_INTERVAL).await;
-        if let Err(error) = update_schedule(&node, &schedule).await {
-            debug!(%error, "cannot read the records at the snapshot height");
+impl Targets {
+    async fn get_target(&self, node: &StorageNode, height: Height) -> Option<Arc<Target>> {
+        let mut cached = self.0.lock().await;
+        if cached.as_ref().is_none_or(|target| target.height != height) {
+            let target = fetch_target(node, &node.get_registry(), height).await;
+            *cached =
+                Some(Arc::new(target.inspect_err(|error| debug!(height, %error, "cannot fetch the records")).ok()?));
         }
-        let (registry, groups) = (node.get_registry(), node.groups.lock().clone());
-        let is_stored = |index| registry.find_snapshot_group(index).is_some_and(|group| groups.contains(&group));
-        tasks.retain(|_, task: &mut Task| task.now_or_never().is_none());
-        for (index, spec) in registry.iter_chains().filter(|(index, _)| is_stored(*index)) {
-            let start_task = || node.runtime().spawn(pull_chain(node.clone(), schedule.clone(), index, spec.id));
-            tasks.entry(index).or_insert_with(start_task);
-        }
-        metrics::gauge!("interlane_storage_snapshot_bytes").set(node.certified.count_bytes() as f64);
+        cached.clone()
     }
-}
-
-async fn update_schedule(node: &StorageNode, schedule: &Mutex<Option<Schedule>>) -> Result<(), FetchError> {
-    let Some(view) = node.base.get().map(|base| base.get_view()) else { return Ok(()) };
-    let (header, registry) = (view.finalized().header.clone(), view.finalized().registry.clone());
-    let interval = registry.rules.history.get_snapshot_interval(node.parameters().block_time_ms);
-    let height = header.height - header.height % interval;
-    if height == 0 || !registry.rules.get_version_at(height).has(Feature::CertifiedHistory) {
-        return Ok(());
-    }
-    let (target, table) =
-        schedule.lock().as_ref().map(|schedule| (schedule.target.clone(), schedule.table.clone())).unzip();
-    let table = match table.filter(|table| table.compute_header_hash() == header.decode_added_fields().history_hash) {
-        Some(table) => table,
-        None => node.client.fetch_history(header.height).await?.1,
-    };
-    let target = match target.filter(|target| target.height == height) {
-        Some(target) => target,
-        None => Arc::new(fetch_target(node, &registry, height).await?),
-    };
-    *schedule.lock() = Some(Schedule { target, interval, table });
-    Ok(())
 }
 
 /// Returns the records of all chains at `height`, with their current nodes in `registry`.
@@ -95,26 +59,25 @@ async fn fetch_target(node: &StorageNode, registry: &Registry, height: Height) -
 }
 
 /// Ends when the node leaves the chain's group.
-async fn pull_chain(node: Arc<StorageNode>, schedule: Arc<Mutex<Option<Schedule>>>, index: ChainIndex, chain: ChainId) {
+pub(crate) async fn pull_snapshots(node: &StorageNode, targets: &Targets, index: ChainIndex, chain: ChainId) {
     let runtime = node.runtime();
     let (mut target, mut retry_delay, mut next_attempt_at) = (None::<Arc<Target>>, RETRY_DELAYS.0, runtime.now());
     // The durations of the last two pulls, in base blocks.
     let (mut failure_count, mut pull_block_counts) = (0, [0u64; 2]);
-    while node.get_registry().find_snapshot_group(index).is_some_and(|group| node.groups.lock().contains(&group)) {
+    while node.find_snapshot_group(index).is_some() {
         runtime.sleep(POLL_INTERVAL).await;
-        let Some((newest, interval, previous)) =
-            schedule.lock().as_ref().map(|Schedule { target, interval, table }| {
-                (target.clone(), *interval, table.get_snapshots(index).last().copied())
-            })
-        else {
+        let (Some(FinalizedHistory { header, table, .. }), registry) = (node.get_history(), node.get_registry()) else {
             continue;
         };
+        let interval = registry.rules.history.get_snapshot_interval(node.parameters().block_time_ms);
+        let (height, previous) = (header.height - header.height % interval, table.get_snapshots(index).last().copied());
         // Members whose pulls outlast an interval would otherwise skip different heights, and never sign the same one.
         let stride = interval * pull_block_counts[0].min(pull_block_counts[1]).div_ceil(interval).next_power_of_two();
-        let is_resuming = (1..MAX_FAILURE_COUNT).contains(&failure_count);
-        if !is_resuming
-            && newest.height % stride == 0
-            && target.as_ref().is_none_or(|target| target.height != newest.height)
+        if height > target.as_ref().map_or(0, |target| target.height)
+            && height % stride == 0
+            && registry.rules.get_version_at(height).has(Feature::CertifiedHistory)
+            && !(1..MAX_FAILURE_COUNT).contains(&failure_count)
+            && let Some(newest) = targets.get_target(node, height).await
         {
             (target, retry_delay, next_attempt_at, failure_count) = (Some(newest), RETRY_DELAYS.0, runtime.now(), 0);
         }

@@ -2,7 +2,6 @@
 
 mod damage;
 mod files;
-mod retention;
 mod topology;
 
 use std::path::Path;

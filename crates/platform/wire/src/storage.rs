@@ -10,12 +10,9 @@ crate::define_methods! {
     201: GetBatches => Vec<Option<Batch>>; max_elements = MAX_REQUESTED_BATCHES,
     202: ListUnexpiredBatches => BatchList,
     203: ListPruningNodes => Vec<NodeId>,
-    210: OfferSnapshot => Vec<Hash>,
-    211: UploadSnapshotChunk => (),
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
     213: GetStoredSnapshotChunk => Bytes,
     215: ListOlderSnapshots => Vec<Signed<SnapshotDescriptor>>,
-    216: AnnounceRetention => (),
 }
 
 /// Digests in one [`GetBatches`].
@@ -66,7 +63,7 @@ pub struct ListedBatch {
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListPruningNodes;
 
-/// Identifies one verifier's snapshot of a rollup. Storage nodes do not interpret the chunks.
+/// Identifies one verifier's snapshot of a rollup, from an earlier release. Storage nodes do not interpret the chunks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SnapshotDescriptor {
     pub chain: ChainId,
@@ -88,30 +85,9 @@ impl SnapshotDescriptor {
     }
 }
 
-/// Call, from the signing verifier only: returns the hashes of the chunks that the node lacks.
-///
-/// An empty answer means that the snapshot is durable, and has replaced the verifier's previous one. That of a
-/// frozen rollup takes effect only once every verifier has uploaded the same block.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct OfferSnapshot(pub Signed<SnapshotDescriptor>);
-
-/// Call: one chunk of the snapshot that the caller has offered.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct UploadSnapshotChunk {
-    pub chain: ChainId,
-    pub chunk: Bytes,
-}
-
 /// Call: the newest complete snapshot of a chain from each verifier.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct ListStoredSnapshots(pub ChainId);
-
-/// Call, from a verifier of `chain` only: its retention, for which the node then keeps that verifier's older snapshots.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct AnnounceRetention {
-    pub chain: ChainId,
-    pub retention_ms: Option<u64>,
-}
 
 /// Call: the snapshots of a chain that the node keeps as starts of a replay, oldest first.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use interlane_availability::{fetch_snapshot_chunk, list_snapshots};
+use interlane_availability::fetch_snapshot_chunk;
 use interlane_network::Direction;
 use interlane_runtime::simulation::{FileDamage, Simulation};
 use interlane_wire::base::SubscribeBase;
 use interlane_wire::storage::{GetBatches, SnapshotDescriptor};
 
-use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks};
+use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, create_chunks, list_snapshots};
 
 const REPAIR_DELAY: Duration = Duration::from_secs(3);
 
@@ -34,7 +34,7 @@ fn corrupt_batches_are_replaced_in_full_and_last_segments() {
 fn a_corrupt_snapshot_chunk_is_replaced() {
     Simulation::run(1, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
-        group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+        group.store_legacy_snapshot(&group.keys.verifiers[0], 1, 1).await;
         let hash = SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]);
         let directory = simulation.start_process("base-0").open_directory("stored-snapshots").unwrap();
         directory.open_subdirectory(&CHAIN.to_string()).unwrap().write_file(&hash.to_string(), b"corrupt").unwrap();
@@ -50,7 +50,7 @@ fn a_corrupt_snapshot_descriptor_is_replaced() {
     for offset in [0, 10] {
         Simulation::run(1, |simulation| async move {
             let group = Group::start(simulation.clone(), None).await;
-            group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+            group.store_legacy_snapshot(&group.keys.verifiers[0], 1, 1).await;
             simulation.sleep(REPAIR_DELAY).await;
             let directory = simulation.start_process("base-0").open_directory("stored-snapshots").unwrap();
             let descriptor_file = directory.open_file(&directory.list_files().unwrap()[0]).unwrap();
@@ -70,7 +70,7 @@ fn a_scan_replaces_corrupt_data_that_nobody_reads() {
         for seed in 0..3 {
             group.order_batch(&create_batch(seed)).await;
         }
-        group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+        group.store_legacy_snapshot(&group.keys.verifiers[0], 1, 1).await;
         simulation.sleep(REPAIR_DELAY).await;
         let (runtime, hash) =
             (simulation.start_process("base-0"), SnapshotDescriptor::hash_chunk(&create_chunks(1)[0]));
@@ -105,7 +105,7 @@ fn batches_and_snapshots_survive_the_same_damage_on_each_member_in_turn() {
             for seed in 0..2 {
                 group.order_batch(&create_batch(seed)).await;
             }
-            group.upload_snapshot(&group.keys.verifiers[0], 1, 1).await.unwrap();
+            group.store_legacy_snapshot(&group.keys.verifiers[0], 1, 1).await;
             simulation.sleep(REPAIR_DELAY).await;
             for index in 0..group.members.len() {
                 let host = format!("base-{index}");

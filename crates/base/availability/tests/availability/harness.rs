@@ -3,14 +3,14 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_availability::{Config, Handle, QuorumError, certify_batches, upload_snapshot};
+use interlane_availability::{Config, Handle, certify_batches, fetch_snapshot_listing};
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_merkle::MountainRange;
 use interlane_network::Network;
 use interlane_primitives::{
     ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Genesis,
-    Hashable, Height, Manifest, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation, Slot, SlotEntry, Usage,
-    hash_flows,
+    Hashable, Height, Manifest, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation, Signed, Slot, SlotEntry,
+    Usage, codec, hash_flows,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
@@ -184,13 +184,40 @@ impl Group {
         self.sequencer.call(self.members[member_index], &request, TIMEOUT).await.unwrap() == [Some(batch.clone())]
     }
 
-    pub async fn upload_snapshot(&self, key: &NodeKey, height: Height, block_number: u64) -> Result<(), QuorumError> {
+    /// Gives each member in turn the files that an earlier release has for an upload of `key`, and restarts it.
+    pub async fn store_legacy_snapshot(&self, key: &NodeKey, height: Height, block_number: u64) {
         let chunks = create_chunks(block_number);
         let chunk_hashes = Vec::from_iter(chunks.iter().map(|chunk| SnapshotDescriptor::hash_chunk(chunk)));
-        let chunks = chunk_hashes.iter().copied().zip(chunks).collect();
-        let descriptor = SnapshotDescriptor { chain: CHAIN, base_height: height, block_number, chunk_hashes };
-        upload_snapshot(&self.connect_as(key), &self.members, descriptor, &chunks).await
+        let descriptor = key
+            .sign(self.keys.id(), SnapshotDescriptor { chain: CHAIN, base_height: height, block_number, chunk_hashes });
+        for index in 0..self.members.len() {
+            let directory =
+                self.simulation.start_process(&format!("base-{index}")).open_directory("stored-snapshots").unwrap();
+            for (hash, chunk) in descriptor.value.chunk_hashes.iter().zip(&chunks) {
+                directory.open_subdirectory(&CHAIN.to_string()).unwrap().write_file(&hash.to_string(), chunk).unwrap();
+            }
+            let (signer, bytes) = (key.id(), codec::encode_versioned(1, &descriptor));
+            directory.write_file(&format!("{CHAIN}-{signer}"), &bytes).unwrap();
+            directory
+                .open_subdirectory("older")
+                .unwrap()
+                .write_file(&format!("{CHAIN}-{height}-{signer}"), &bytes)
+                .unwrap();
+            // The next start lists the descriptors again.
+            directory.remove_manifest("descriptors.v1").unwrap();
+            self.restart_member(index).await;
+        }
     }
+}
+
+/// Returns the newest snapshots of earlier releases that any of `members` lists.
+pub async fn list_snapshots(network: &Network, members: &[NodeId], chain: ChainId) -> Vec<Signed<SnapshotDescriptor>> {
+    fetch_snapshot_listing(network, members, chain)
+        .await
+        .snapshots
+        .into_iter()
+        .map(|listed| listed.descriptor)
+        .collect()
 }
 
 pub fn create_batch(seed: u8) -> Batch {

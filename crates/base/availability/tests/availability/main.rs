@@ -3,6 +3,6 @@
 mod batches;
 mod corruption;
 mod harness;
+mod legacy_snapshots;
 mod membership;
 mod rebuilds;
-mod snapshots;

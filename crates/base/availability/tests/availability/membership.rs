@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use interlane_availability::{certify_batches, list_snapshots};
+use interlane_availability::certify_batches;
 use interlane_network::{Direction, Network};
 use interlane_primitives::{ApprovedChange, Hashable, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::base::PostChange;
 use interlane_wire::storage::GetBatches;
 
-use crate::harness::{CHAIN, Group, TIMEOUT, create_batch};
+use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, list_snapshots};
 
 /// A storage node outside the genesis.
 struct Successor {
@@ -63,7 +63,7 @@ fn batches_and_snapshots_survive_the_replacement_of_every_member() {
             let mut group = Group::start(simulation.clone(), retention_ms).await;
             let height = group.order_batch(&create_batch(0)).await;
             for verifier in &group.keys.verifiers {
-                group.upload_snapshot(verifier, height, 1).await.unwrap();
+                group.store_legacy_snapshot(verifier, height, 1).await;
             }
             for index in 0..4 {
                 group.order_batch(&create_batch(1 + index)).await;

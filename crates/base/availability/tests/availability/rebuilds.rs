@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use interlane_availability::{certify_batches, list_snapshots};
+use interlane_availability::certify_batches;
 use interlane_network::{Direction, Network};
 use interlane_primitives::RegistryOperation;
 use interlane_runtime::WriteBatch;
@@ -12,7 +12,7 @@ use interlane_runtime::simulation::Simulation;
 use interlane_wire::base::{GetBaseStatus, GetBlocks, SubscribeBase};
 use interlane_wire::storage::{GetBatches, ListPruningNodes};
 
-use crate::harness::{CHAIN, Group, TIMEOUT, create_batch};
+use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, list_snapshots};
 
 const MAINTENANCE_DELAY: Duration = Duration::from_secs(3);
 
@@ -52,7 +52,7 @@ fn a_member_without_retention_waits_for_the_only_peer_with_old_batches() {
         let group = Group::start(simulation.clone(), None).await;
         let height = group.order_batch(&create_batch(0)).await;
         for key in &group.keys.verifiers {
-            group.upload_snapshot(key, height, 1).await.unwrap();
+            group.store_legacy_snapshot(key, height, 1).await;
         }
         simulation.wipe_disk("base-3");
         let (runtime, end_time) = (simulation.runtime().clone(), simulation.runtime().now() + 3 * TIMEOUT);
@@ -80,7 +80,7 @@ fn a_member_without_retention_skips_only_the_batches_that_every_peer_has_pruned(
         simulation.sleep(TIMEOUT).await;
         let height = group.order_batch(&create_batch(1)).await;
         for key in &group.keys.verifiers {
-            group.upload_snapshot(key, height, 2).await.unwrap();
+            group.store_legacy_snapshot(key, height, 2).await;
         }
         simulation.sleep(MAINTENANCE_DELAY).await;
         assert!(!group.has_batch(0, &create_batch(0)).await);
@@ -96,7 +96,7 @@ fn a_rebuilt_member_holds_the_snapshots_once_it_is_ready() {
     Simulation::run(4, |simulation| async move {
         let group = Group::start(simulation.clone(), None).await;
         for key in &group.keys.verifiers {
-            group.upload_snapshot(key, 1, 0).await.unwrap();
+            group.store_legacy_snapshot(key, 1, 0).await;
         }
         simulation.wipe_disk("base-3");
         group.restart_member(3).await;
@@ -170,7 +170,7 @@ fn a_rebuilt_member_holds_the_snapshots_of_the_former_verifiers_of_a_frozen_roll
         simulation.sleep(MAINTENANCE_DELAY).await;
         let height = group.order_batch(&create_batch(1)).await;
         for key in &group.keys.verifiers {
-            group.upload_snapshot(key, height, 2).await.unwrap();
+            group.store_legacy_snapshot(key, height, 2).await;
         }
         group.order_batch(&create_batch(2)).await;
         simulation.sleep(MAINTENANCE_DELAY).await;
@@ -201,7 +201,7 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
             simulation.sleep(MAINTENANCE_DELAY).await;
             let height = group.order_batch(&create_batch(1)).await;
             for key in &group.keys.verifiers {
-                group.upload_snapshot(key, height, 2).await.unwrap();
+                group.store_legacy_snapshot(key, height, 2).await;
             }
             simulation.sleep(MAINTENANCE_DELAY).await;
             group.order_batch(&create_batch(2)).await;
@@ -336,7 +336,7 @@ fn a_member_that_becomes_an_archive_fetches_the_batches_that_its_progress_has_pa
         simulation.sleep(MAINTENANCE_DELAY).await;
         let height = group.order_batch(&create_batch(1)).await;
         for key in &group.keys.verifiers {
-            group.upload_snapshot(key, height, 2).await.unwrap();
+            group.store_legacy_snapshot(key, height, 2).await;
         }
         simulation.sleep(MAINTENANCE_DELAY).await;
         assert!(!group.has_batch(3, &create_batch(0)).await);
@@ -378,7 +378,7 @@ fn an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_prun
             simulation.sleep(MAINTENANCE_DELAY).await;
             let height = group.order_batch(&create_batch(1)).await;
             for key in &group.keys.verifiers {
-                group.upload_snapshot(key, height, 2).await.unwrap();
+                group.store_legacy_snapshot(key, height, 2).await;
             }
             simulation.sleep(TIMEOUT).await;
             {

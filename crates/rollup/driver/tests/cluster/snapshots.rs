@@ -189,3 +189,34 @@ fn rebuild_during_a_return(wiped_hosts: &'static [&'static str]) {
         },
     );
 }
+
+#[test]
+fn each_member_keeps_one_copy_of_a_chain_and_a_rebuilt_one_copies_it() {
+    run_cluster(async |mut cluster| {
+        let list_files = |cluster: &Cluster, host| {
+            let prefix = format!("data/certified-snapshots/{SOURCE}/");
+            let paths = cluster.simulation.list_files(host).into_iter().filter(|path| path.starts_with(&prefix));
+            let mut suffixes = Vec::from_iter(paths.map(|path| path.rsplit('.').next().unwrap().to_string()));
+            suffixes.sort();
+            suffixes
+        };
+        for _ in 0..3 {
+            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
+            cluster.wait_for_certificate(OPERATOR).await;
+        }
+        // The state is so small that each snapshot replaces its only chunk.
+        let expected = ["blob", "chunk", "snapshot"];
+        let has_one_copy = || VALIDATORS.iter().all(|host| list_files(&cluster, host) == expected);
+        cluster.simulation.wait_until(TIMEOUT, has_one_copy).await;
+
+        ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+        for host in VALIDATORS {
+            cluster.rebuild_hosts(&[host]).await;
+            cluster.simulation.wait_until(TIMEOUT, || list_files(&cluster, host) == expected).await;
+            cluster.sleep_ms(5_000).await;
+        }
+        cluster.withhold_batches();
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 60).await;
+    });
+}

@@ -210,23 +210,23 @@ impl ChainSnapshots {
     pub fn list_obsolete(
         &self,
         certified: &[SnapshotId],
-        finalized_height: Height,
-        signal_lifetime: u64,
+        signal_height: Height,
+        min_signal_height: Height,
         now: Instant,
     ) -> Vec<SnapshotId> {
         let (mut holdings, last_height) = (self.holdings.lock(), certified.last().map_or(0, |last| last.base_height));
         let mut awaiting = Vec::from_iter(holdings.iter_mut().filter(|(id, _)| id.base_height > last_height));
         awaiting.sort_by_key(|(id, holding)| std::cmp::Reverse((id.base_height, holding.sequence_number)));
         for (_, holding) in awaiting.into_iter().skip(MAX_OFFERED_COUNT) {
-            holding.withdrawn_at.get_or_insert(finalized_height);
+            holding.withdrawn_at.get_or_insert(signal_height);
         }
         // Until the certified snapshots are copied, the newest one spares the transfer of most of them.
         let lacks_certified = certified.iter().any(|id| !holdings.get(id).is_some_and(|holding| holding.is_complete));
         let (base, mut leased_count) =
             (holdings.keys().copied().rfind(|id| lacks_certified && id.base_height <= last_height), 0);
         let is_obsolete = |(id, holding): &(&SnapshotId, &Holding)| {
-            let may_be_certified = id.base_height > last_height
-                && holding.withdrawn_at.is_none_or(|height| finalized_height <= height.saturating_add(signal_lifetime));
+            let may_be_certified =
+                id.base_height > last_height && holding.withdrawn_at.is_none_or(|height| height >= min_signal_height);
             if certified.contains(id) || may_be_certified || base == Some(**id) {
                 return false;
             }

@@ -130,22 +130,23 @@ impl SnapshotStore {
         self.chains.lock().values().map(|snapshots| snapshots.files.count_bytes()).sum()
     }
 
-    /// Deletes the snapshots of `chain` that are not among `certified`, which is its list at `finalized_height`, and cannot join it.
-    /// It does nothing during a transfer of that chain.
+    /// Deletes the snapshots of `chain` that are not among `certified`, and cannot join it. It does nothing during a transfer of
+    /// that chain.
     ///
-    /// Of those that await a certificate it keeps the newest few. Each other one leaves [`Self::list_snapshots`], and stays for
-    /// `signal_lifetime` more blocks. So no earlier signal may name a height above `finalized_height`.
+    /// Of those that await a certificate it keeps the newest few. Each other one leaves [`Self::list_snapshots`], and stays until
+    /// its signals have expired. No signal so far names a height above `signal_height`, and one below `min_signal_height` can add
+    /// nothing to `certified`.
     pub async fn retain_snapshots(
         &self,
         chain: ChainId,
         certified: &[SnapshotId],
-        finalized_height: Height,
-        signal_lifetime: u64,
+        signal_height: Height,
+        min_signal_height: Height,
     ) -> io::Result<()> {
         let Some(snapshots) = self.find_chain(chain) else { return Ok(()) };
         let Ok(guard) = snapshots.write_lock.clone().try_lock_owned() else { return Ok(()) };
         let obsolete =
-            snapshots.list_obsolete(certified, finalized_height, signal_lifetime, self.network.runtime().now());
+            snapshots.list_obsolete(certified, signal_height, min_signal_height, self.network.runtime().now());
         if obsolete.is_empty() {
             return Ok(());
         }

@@ -1,4 +1,4 @@
-//! Fetches, from the rest of the group, the snapshots that this node lacks.
+//! Fetches, from the rest of the group, the snapshots that this node lacks, and deletes all once the floor has moved.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
@@ -7,21 +7,27 @@ use std::time::Duration;
 use futures::StreamExt;
 use interlane_primitives::{ChainId, ChainSpec, NodeId, Registry, Signed};
 use interlane_wire::storage::{MAX_SNAPSHOT_CHUNKS, SnapshotDescriptor};
-use tracing::debug;
+use tracing::{debug, warn};
 
+use super::store::{Coverage, Series, count_distinct_chunks, find_max_chunk_count};
+use super::{
+    ListedSnapshot, SnapshotListing, fetch_older_snapshot_listing, fetch_snapshot_chunk, fetch_snapshot_listing,
+};
 use crate::node::StorageNode;
 use crate::repair::{POLL_INTERVAL, RETRY_DELAY, RepairError};
 use crate::server::check_limit;
-use crate::snapshot_store::{Acceptance, Coverage, SnapshotStore, count_distinct_chunks, find_max_chunk_count};
-use crate::{ListedSnapshot, SnapshotListing, fetch_snapshot_chunk, fetch_snapshot_listing};
 
+const FLOOR_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const SNAPSHOT_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 /// An unpaced copy fills the link that a validator's votes and new uploads also use (`journal/decisions/retention.md`).
 const SNAPSHOT_COPY_BYTES_PER_SECOND: f64 = 25e6;
 /// A silent member delays the listing of each chain by a timeout, so this many run at one time.
 const MAX_CONCURRENT_CHAINS: usize = 64;
 
-/// A verifier uploads a snapshot once, so a node that was down at that time, or has lost it, gets it from its peers.
+fn has_floor(node: &StorageNode) -> bool {
+    node.base.get().is_some_and(|base| base.get_view().finalized().header.get_floor_height() > 0)
+}
+
 pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
     while node.base.get().is_none() || node.groups.lock().is_empty() {
         node.runtime().sleep(POLL_INTERVAL).await;
@@ -32,9 +38,19 @@ pub(crate) async fn repair_snapshots(node: Arc<StorageNode>) {
         failed_chains = copy_snapshots(&node, |chain| failed_chains.contains(&chain)).await;
     }
     node.has_snapshots.store(true, Ordering::SeqCst);
+    let mut checked_at = node.runtime().now();
     loop {
-        node.runtime().sleep(SNAPSHOT_CHECK_INTERVAL).await;
-        copy_snapshots(&node, |_| true).await;
+        if has_floor(&node) {
+            let _guard = node.snapshot_copy_lock.lock().await;
+            match node.access_disk(|node| node.legacy_snapshots.delete_all()).await {
+                Ok(()) => return,
+                Err(error) => warn!(%error, "cannot delete the snapshots of earlier releases"),
+            }
+        } else if node.runtime().now() >= checked_at + SNAPSHOT_CHECK_INTERVAL {
+            copy_snapshots(&node, |_| true).await;
+            checked_at = node.runtime().now();
+        }
+        node.runtime().sleep(FLOOR_CHECK_INTERVAL).await;
     }
 }
 
@@ -59,6 +75,9 @@ pub(crate) async fn copy_chain_snapshots(
     registry: &Registry,
     spec: &ChainSpec,
 ) -> Result<(), RepairError> {
+    if has_floor(node) {
+        return Ok(());
+    }
     let group = &registry.storage_groups[usize::from(spec.storage_group)];
     // One member's list does not show that the snapshot has passed the checks of an offer.
     let is_missing = |listing: &SnapshotListing, ListedSnapshot { descriptor, is_confirmed, .. }: &ListedSnapshot| {
@@ -66,26 +85,27 @@ pub(crate) async fn copy_chain_snapshots(
         let is_acceptable = spec.verifiers.contains(&descriptor.signature.signer)
             && registry.rules.find_freeze(spec.id).is_none()
             && count_distinct_chunks(&descriptor.value) <= max_chunk_count;
-        (*is_confirmed || is_acceptable) && lacks_snapshot(node, spec, descriptor)
+        (*is_confirmed || is_acceptable) && !node.legacy_snapshots.is_superseded(Series::Newest, descriptor)
     };
-    let (mut listing, mut result) = (fetch_snapshot_listing(&node.network, group, spec.id).await, Ok(()));
-    let is_former = |listed: &ListedSnapshot| !spec.verifiers.contains(&listed.descriptor.signature.signer);
-    if listing.snapshots.iter().any(|listed| is_missing(&listing, listed)) {
-        let _guard = node.snapshot_copy_lock.lock().await;
-        // Verifiers may have replaced the listed snapshots during the wait.
-        listing = fetch_snapshot_listing(&node.network, group, spec.id).await;
-        // The current verifiers' snapshots can make the others obsolete.
-        listing.snapshots.sort_by_key(is_former);
-        for listed in &listing.snapshots {
-            if is_missing(&listing, listed) {
-                result = result.and(copy_snapshot(node, spec, group, listed.descriptor.clone()).await);
-            }
+    let (listing, older_listing) = futures::join!(
+        fetch_snapshot_listing(&node.network, group, spec.id),
+        fetch_older_snapshot_listing(&node.network, group, spec.id)
+    );
+    let mut result = Ok(());
+    for listed in listing.snapshots.iter().filter(|listed| is_missing(&listing, listed)).collect::<Vec<_>>() {
+        result = result.and(copy_snapshot(node, group, Series::Newest, listed.descriptor.clone()).await);
+    }
+    // No state depends on the older ones, and earlier releases did not repair them.
+    for listed in older_listing.snapshots.into_iter().filter(|listed| listed.is_confirmed).collect::<Vec<_>>() {
+        if let Err(error) = copy_snapshot(node, group, Series::Older, listed.descriptor).await {
+            debug!(chain = %spec.id, %error, "cannot copy an older snapshot");
         }
     }
+    let is_former = |listed: &ListedSnapshot| !spec.verifiers.contains(&listed.descriptor.signature.signer);
     let lacks_former = listing.snapshots.iter().any(|listed| is_former(listed) && is_missing(&listing, listed));
     let confirmed = listing.snapshots.into_iter().filter(|listed| listed.is_confirmed).map(|listed| listed.descriptor);
     let (expected, actual) =
-        (Coverage::from_descriptors(spec, &Vec::from_iter(confirmed)), node.snapshots.get_coverage(spec));
+        (Coverage::from_descriptors(spec, &Vec::from_iter(confirmed)), node.legacy_snapshots.get_coverage(spec));
     let is_covered = actual.base_height >= expected.base_height && actual.block_number >= expected.block_number;
     if listing.has_quorum && is_covered && !lacks_former {
         return Ok(());
@@ -93,28 +113,23 @@ pub(crate) async fn copy_chain_snapshots(
     result.and(Err(RepairError::MissingSnapshots(spec.id)))
 }
 
-fn lacks_snapshot(node: &StorageNode, spec: &ChainSpec, descriptor: &Signed<SnapshotDescriptor>) -> bool {
-    !node.snapshots.is_superseded(descriptor) && !node.snapshots.is_obsolete(spec, descriptor, node.find_head_height())
-}
-
 /// Copies the snapshot with `descriptor`, whose signature the listing has checked.
 async fn copy_snapshot(
     node: &Arc<StorageNode>,
-    spec: &ChainSpec,
     group: &[NodeId],
+    series: Series,
     descriptor: Signed<SnapshotDescriptor>,
 ) -> Result<(), RepairError> {
     check_limit("chunk count", descriptor.value.chunk_hashes.len(), MAX_SNAPSHOT_CHUNKS)?;
-    let (chain, signer, spec, head_height) =
-        (spec.id, descriptor.signature.signer, spec.clone(), node.find_head_height());
-    let offer_snapshot = move |snapshots: &SnapshotStore| {
-        snapshots.offer_snapshot(&spec, descriptor, Acceptance::Immediate, head_height)
-    };
-    for hash in node.write_snapshots(offer_snapshot.clone()).await? {
+    let _guard = node.snapshot_copy_lock.lock().await;
+    if has_floor(node) || node.legacy_snapshots.is_superseded(series, &descriptor) {
+        return Ok(());
+    }
+    let (chain, value) = (descriptor.value.chain, descriptor.value.clone());
+    for hash in node.access_disk(move |node| node.legacy_snapshots.prepare_copy(&value)).await? {
         let chunk = fetch_snapshot_chunk(&node.network, group, chain, hash).await?;
         node.runtime().sleep(Duration::from_secs_f64(chunk.len() as f64 / SNAPSHOT_COPY_BYTES_PER_SECOND)).await;
-        node.write_snapshots(move |snapshots| snapshots.write_chunk(chain, signer, &chunk)).await?;
+        node.access_disk(move |node| node.legacy_snapshots.write_chunk(chain, &chunk)).await?;
     }
-    node.write_snapshots(offer_snapshot).await?;
-    Ok(())
+    Ok(node.access_disk(move |node| node.legacy_snapshots.write_descriptor(series, descriptor)).await?)
 }
