@@ -19,6 +19,8 @@ fn the_newest_and_the_older_snapshots_survive_the_rebuild_of_each_member_in_turn
         for index in 0..group.members.len() {
             simulation.wipe_disk(&format!("base-{index}"));
             group.restart_member(index).await;
+            // The member's validator must vote again before the next one stops.
+            simulation.sleep(Duration::from_secs(3)).await;
         }
         let (network, member) = (&group.sequencer, &group.members[..1]);
         let [newest] = list_snapshots(network, member, CHAIN).await.try_into().unwrap();
