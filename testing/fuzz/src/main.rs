@@ -6,6 +6,7 @@
 
 mod decoders;
 mod proofs;
+mod snapshots;
 mod transitions;
 
 /// A check of arbitrary bytes, and valid inputs from which mutation starts.
@@ -16,7 +17,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 9] = [
+const TARGETS: [Target; 13] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -26,6 +27,10 @@ const TARGETS: [Target; 9] = [
     transitions::BASE_BLOCKS,
     transitions::GATEWAY_CALLS,
     transitions::CHECKPOINTS,
+    snapshots::MANIFESTS,
+    snapshots::STATE_CHUNKS,
+    snapshots::QUEUE_CHUNKS,
+    snapshots::CODE_PAGES,
 ];
 
 #[cfg(feature = "libfuzzer")]

@@ -17,6 +17,8 @@ pub enum SnapshotError {
     #[error(transparent)]
     History(#[from] interlane_history::HistoryError),
     #[error(transparent)]
+    Outbox(#[from] interlane_channel::DeliveryError),
+    #[error(transparent)]
     Decode(#[from] DecodeError),
     #[error(transparent)]
     Network(#[from] NetworkError),

@@ -11,8 +11,7 @@ use interlane_wire::snapshot::SnapshotPart;
 
 use crate::manifest::{MAX_RESPONSE_ENTRIES, iter_queues};
 use crate::parts::{encode_codes, encode_state_response, slice_receipt_page};
-use crate::queue_chunk::read_queue_part;
-use crate::{Manifest, SnapshotError, StateChunk, VerifiedManifest};
+use crate::{Manifest, SnapshotError, StateChunk, VerifiedManifest, encode_queue_chunk};
 
 /// It keeps the files of its block's state on disk. Creating it reads no entries, and each part reads only its own.
 pub struct Export {
@@ -63,11 +62,7 @@ impl Export {
             }
             SnapshotPart::Code(ref hashes) => encode_codes(hashes, |hash| Ok(self.store.read_code(hash))),
             SnapshotPart::Queue { queue, index, is_known } => {
-                let mut part = read_queue_part(&self.history, &self.manifest, queue, index)?;
-                if is_known {
-                    part.content.clear();
-                }
-                Ok(codec::encode(&part).into())
+                encode_queue_chunk(&self.history, &self.manifest, queue, index, is_known)
             }
             SnapshotPart::Receipts { page_index } => {
                 let receipts = self.history.get_hashed_receipts(self.manifest.header().number)?;

@@ -31,7 +31,7 @@ pub use export::Export;
 pub use import::{Import, LoadedSnapshot};
 pub use manifest::{MAX_CHUNK_ENTRIES, Manifest, QueueStarts, StateChunk, VerifiedManifest, find_credible_start};
 pub use parts::{verify_codes, verify_receipts, verify_state_chunk};
-pub use queue_chunk::{QueueChunk, verify_queue_chunk};
+pub use queue_chunk::{QueueChunk, encode_queue_chunk, verify_queue_chunk};
 pub use server::{SnapshotProvider, serve_snapshots};
 pub use sources::Sources;
 pub use store::{ChainTarget, SnapshotStore, StoreConfig, Target};

@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_channel::{OutboxStore, compute_leaves};
-use interlane_history::{ChainHistory, QueueSnapshot, ReleaseNodes};
+use interlane_history::{QueueSnapshot, ReleaseNodes};
 use interlane_merkle::{
     ProofError, compute_proved_nodes, count_trailing_nodes, prove_leaves, prove_range, verify_range,
 };
@@ -82,17 +82,19 @@ pub(crate) fn is_full_chunk(entries: &QueueSnapshot) -> bool {
     count_filling_entries(&entries.entries).is_some()
 }
 
-/// Reads the chunk from `start` of the block of `manifest`.
-pub(crate) fn read_queue_part(
-    history: &ChainHistory,
+/// Returns the chunk from `start` of `queue` in the block of `manifest`. With `is_known` it has no content.
+pub fn encode_queue_chunk<S: OutboxStore<Error: Into<SnapshotError>>>(
+    store: &S,
     manifest: &VerifiedManifest,
     queue: QueueId,
     start: u64,
-) -> Result<QueuePart, SnapshotError> {
+    is_known: bool,
+) -> Result<Bytes, SnapshotError> {
     let head = manifest.iter_queues().find(|(other, head)| *other == queue && start < head.leaf_count);
     let leaf_count = head.ok_or_else(|| Refusal::NotFound(format!("entry {start} of the {queue}")))?.1.leaf_count;
-    let entries = history.read_entries(queue, start..find_segment_end(start, leaf_count), MAX_CHUNK_BYTES)?;
-    let read_node = |queue| move |position| history.read_node(queue, position).ok()?;
+    let entries =
+        store.read_entries(queue, start..find_segment_end(start, leaf_count), MAX_CHUNK_BYTES).map_err(Into::into)?;
+    let read_node = |queue| move |position| store.read_node(queue, position).ok()?;
     let mut peaks = prove_range(leaf_count, start..start + entries.len() as u64, read_node(queue))?;
     let queue_nodes = peaks.split_off(start.count_ones() as usize);
     let (indexes, release_count) =
@@ -103,8 +105,9 @@ pub(crate) fn read_queue_part(
         trailing_nodes =
             release_nodes.split_off(release_nodes.len() - count_trailing_nodes(release_count, last_index)?);
     }
-    let content = codec::encode(&Content { entries: QueueSnapshot { queue, start, peaks, entries }, release_nodes });
-    Ok(QueuePart { link: Link { queue_nodes, release_nodes: trailing_nodes }, content: content.into() })
+    let content = Content { entries: QueueSnapshot { queue, start, peaks, entries }, release_nodes };
+    let content = if is_known { Bytes::new() } else { codec::encode(&content).into() };
+    Ok(codec::encode(&QueuePart { link: Link { queue_nodes, release_nodes: trailing_nodes }, content }).into())
 }
 
 /// Returns the chunk in the untrusted `bytes`, if it has the entry at `index` of `queue` in the block of `manifest`.

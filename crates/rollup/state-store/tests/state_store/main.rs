@@ -1,6 +1,7 @@
 //! Tests of the store against maps, and against tries in memory, which the Merkle crate compares with a reference.
 
 mod damage;
+mod exports;
 mod failures;
 mod memory;
 mod model;
