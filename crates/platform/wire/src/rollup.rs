@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree, QueueId,
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree,
+    QueueId,
 };
 
 use crate::Refusal;
@@ -14,7 +15,6 @@ crate::define_methods! {
     400: SubscribeChannels => ChannelsUpdate,
     401: GetChannels => ChannelProofs,
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
-    403: SubscribeSnapshot => Bytes,
     404: GetOlderEntries => Option<Bytes>,
     405: GetOlderBlocks => Bytes,
     406: GetHistoryStatus => HistoryStatus,
@@ -170,7 +170,3 @@ pub struct QueueRange {
     pub start: u64,
     pub end: u64,
 }
-
-/// Subscription: the chunks of a snapshot of the chain's newest stored state. Only replicas serve unregistered nodes.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SubscribeSnapshot(pub ChainId);

@@ -41,10 +41,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>) {
     node.context
         .network
         .serve_calls(move |peer, request| build_deliveries(server.clone(), permits.clone(), peer, request));
-    let server = node.clone();
-    node.context.network.serve_subscriptions(move |peer, request, publisher| {
-        crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
-    });
+    crate::snapshot::serve_exports(node);
 }
 
 impl Node {

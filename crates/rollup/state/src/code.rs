@@ -14,7 +14,6 @@ use quick_cache::Weighter;
 use quick_cache::unsync::Cache;
 
 use crate::damage::ReadFailureHandler;
-use crate::{KeyRange, StateEntries};
 
 /// The suffix is the version of the stored format.
 const KEYSPACE_NAME: &str = "contract-code-v1";
@@ -70,13 +69,7 @@ impl CodeTable {
         Ok(())
     }
 
-    /// Returns the chain's stored code in `range`, as entries of a snapshot.
-    pub fn scan_entries(&self, index: ChainIndex, range: &KeyRange) -> StateEntries {
-        let rows = self.keyspace.scan_range(build_row_key(index, &range.start)..build_row_key(index, &range.end));
-        Box::new(rows.map(|row| row.map(|(key, code)| (key.slice(size_of::<ChainIndex>()..), code))))
-    }
-
-    fn read_code(&self, index: ChainIndex, hash: &Hash) -> Option<Bytes> {
+    pub fn read_code(&self, index: ChainIndex, hash: &Hash) -> Option<Bytes> {
         let deployed = self.deployed.lock().get(&(index, *hash)).cloned();
         deployed.or_else(|| {
             self.keyspace.get(build_row_key(index, &build_code_key(hash))).unwrap_or_else(|error| {

@@ -16,10 +16,9 @@ mod error;
 mod head;
 mod migration;
 mod node;
-mod scan;
+mod transfer;
 
 pub use chain::{AllocationLoader, ChainStore};
 pub use error::StorageError;
 pub use head::{FinalizedBlock, StoredHead};
 pub use node::{ChainCheckpoint, NodeStore, STATE_DIRECTORY};
-pub use scan::{ALL_KEYS, KeyRange, StateEntries};

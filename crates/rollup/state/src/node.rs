@@ -1,6 +1,6 @@
 //! What the chains of one process share: the state store, the code table and their memory budget.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
 
@@ -35,7 +35,7 @@ pub(crate) enum StateSlot {
 }
 
 impl StateSlot {
-    fn to_id(self) -> StateId {
+    pub fn to_id(self) -> StateId {
         match self {
             Self::Current(index) => index.0.into(),
             Self::Replay => 2 << 16,
@@ -59,13 +59,17 @@ pub struct NodeStore {
     pub(crate) legacy: LegacyStates,
     /// The last committed version of each state.
     tries: Mutex<BTreeMap<StateId, StateTrie>>,
+    /// The states whose changes are not kept for exports.
+    pub(crate) unrecorded_ids: Mutex<BTreeSet<StateId>>,
     /// Held by [`Self::create_state`].
     creation_lock: Mutex<()>,
 }
 
 fn create_checkpoint(slot: StateSlot, block: &FinalizedBlock, channels: BTreeMap<Bytes, Bytes>) -> Checkpoint {
     let head = (HEAD_KEY, codec::encode_versioned(HEAD_VERSION, &block.to_head()).into());
-    Checkpoint::new(slot.to_id(), block.state.compute_trie().clone(), channels.into_iter().chain([head]).collect())
+    let (trie, records) = (block.state.compute_trie().clone(), channels.into_iter().chain([head]).collect());
+    let number = matches!(slot, StateSlot::Current(_)).then_some(block.state.header().number);
+    Checkpoint { id: slot.to_id(), trie, records, number }
 }
 
 impl NodeStore {
@@ -89,6 +93,7 @@ impl NodeStore {
             codes,
             legacy,
             tries: Mutex::new(states.into_iter().map(|(id, state)| (id, state.trie)).collect()),
+            unrecorded_ids: Mutex::default(),
             creation_lock: Mutex::default(),
         };
         opened.remove_replay_state()?;
@@ -130,7 +135,8 @@ impl NodeStore {
     pub fn record_metrics(&self) {
         let statistics = self.engine.get_statistics();
         gauge!("interlane_state_memory_bytes").set(self.count_memory_bytes() as f64);
-        gauge!("interlane_state_disk_bytes").set((statistics.shard_bytes + statistics.log_bytes) as f64);
+        gauge!("interlane_state_disk_bytes")
+            .set((statistics.shard_bytes + statistics.log_bytes + statistics.change_bytes) as f64);
         counter!("interlane_state_reads_total").absolute(statistics.read_count);
         counter!("interlane_state_written_bytes_total").absolute(statistics.written_bytes);
     }
@@ -166,7 +172,10 @@ impl NodeStore {
         Ok(())
     }
 
-    fn commit(&self, checkpoints: Vec<Checkpoint>) -> io::Result<()> {
+    fn commit(&self, mut checkpoints: Vec<Checkpoint>) -> io::Result<()> {
+        for Checkpoint { id, number, .. } in &mut checkpoints {
+            number.take_if(|_| self.unrecorded_ids.lock().contains(id));
+        }
         let tries = Vec::from_iter(checkpoints.iter().map(|checkpoint| (checkpoint.id, checkpoint.trie.clone())));
         self.codes.write_deployed_codes()?;
         self.engine.commit(checkpoints)?;

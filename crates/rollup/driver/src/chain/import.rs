@@ -22,7 +22,7 @@ impl ChainDriver {
         let mut snapshots = Vec::new();
         if let Some(manifest) = self.snapshots.find_newest(above_number, peer_timeout).await {
             let _permit = recovery.acquire_load_permit().await;
-            match self.snapshots.load(&manifest, &recovery.jobs).await {
+            match self.snapshots.load(&manifest).await {
                 Ok(snapshot) => snapshots.push(snapshot),
                 Err(error) => warn!(chain = %self.chain.id(), %error, "failed to load a snapshot"),
             }

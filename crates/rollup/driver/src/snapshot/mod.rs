@@ -1,14 +1,56 @@
-#![allow(unused)]
+//! A chain's snapshots: those that this node exports, and the choice among those that it could load.
+//!
+//! `interlane-snapshot` has their format and their transfer.
+
+mod exports;
+mod maintenance;
+mod offers;
+
+use std::collections::BTreeMap;
 use std::sync::Arc;
-pub struct LoadedSnapshot{pub block:crate::chain::FinalizedBlock,pub receipts:interlane_history::HashedReceipts,pub queues:Vec<interlane_history::QueueSnapshot>,pub release_nodes:interlane_history::ReleaseNodes}
-#[derive(Debug,thiserror::Error)] #[error("x")] pub struct SnapshotError;
-pub struct SnapshotService;
-impl SnapshotService{
-pub fn new<A,B,C,D,E>(_:A,_:B,_:C,_:D,_:E)->Self{Self}
-pub async fn find_newest(&self,_:u64,_:std::time::Duration)->Option<()>{None}
-pub async fn fetch_manifest(&self,_:&interlane_primitives::SnapshotId)->Result<(),SnapshotError>{Err(SnapshotError)}
-pub async fn load(&self,_:&(),_:&crate::chain::BulkJobs)->Result<LoadedSnapshot,SnapshotError>{Err(SnapshotError)}
-pub fn capture_snapshot(&self,_:u64){}
+
+use interlane_network::PeerPermits;
+use interlane_primitives::NodeId;
+pub(crate) use interlane_snapshot::{LoadedSnapshot, SnapshotError};
+use parking_lot::Mutex;
+
+use self::exports::Exports;
+pub(crate) use self::exports::serve_exports;
+pub(crate) use self::maintenance::maintain_exports;
+use crate::chain::ChainTracker;
+use crate::consumption::ConsumedCounts;
+use crate::context::NodeContext;
+use crate::proofs::ProofService;
+
+/// Exports and loads the snapshots of one chain.
+pub(crate) struct SnapshotService {
+    node: Arc<NodeContext>,
+    chain: Arc<ChainTracker>,
+    proofs: Arc<ProofService>,
+    consumed: Arc<ConsumedCounts>,
+    /// Shared by the chains of a process.
+    export_permits: Arc<PeerPermits>,
+    exports: Mutex<Exports>,
+    /// How often the snapshot that a peer has offered could not be loaded, or was slower than another.
+    failure_counts: Mutex<BTreeMap<NodeId, u32>>,
 }
-pub async fn upload_snapshots<A>(_:A){}
-pub async fn publish_snapshot<A,B>(_:A,_:B,_:interlane_wire::rollup::SubscribeSnapshot,_:interlane_network::Publisher<interlane_primitives::Bytes>)->Result<(),interlane_wire::Refusal>{Ok(())}
+
+impl SnapshotService {
+    pub fn new(
+        node: Arc<NodeContext>,
+        chain: Arc<ChainTracker>,
+        proofs: Arc<ProofService>,
+        consumed: Arc<ConsumedCounts>,
+        export_permits: Arc<PeerPermits>,
+    ) -> Self {
+        Self {
+            node,
+            chain,
+            proofs,
+            consumed,
+            export_permits,
+            exports: Mutex::default(),
+            failure_counts: Mutex::default(),
+        }
+    }
+}

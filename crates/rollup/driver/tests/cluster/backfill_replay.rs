@@ -13,9 +13,12 @@ use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{Address, GATEWAY_ADDRESS, RegistryChange, RegistryOperation};
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
+use interlane_wire::snapshot::GetSnapshotPart;
 use interlane_wire::storage::GetBatches;
 
-use crate::backfill_copy::{assert_provable_messages, get_first_index, prefer_snapshots, read_all_blocks, resolve_messages};
+use crate::backfill_copy::{
+    assert_provable_messages, get_first_index, prefer_snapshots, read_all_blocks, resolve_messages,
+};
 use crate::harness::*;
 use crate::outbox::post_change;
 use crate::traffic::count_requests;
@@ -128,7 +131,8 @@ async fn produce_retained_block(cluster: &mut Cluster) -> u64 {
 #[test]
 fn the_retained_history_survives_a_rebuild_of_every_storage_node_and_then_of_every_rollup_node() {
     let configure = |config: &mut interlane_rollup::Config| {
-        (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_millis(2 * RETENTION_MS)));
+        (config.max_replay_duration, config.retention) =
+            (Duration::ZERO, Some(Duration::from_millis(2 * RETENTION_MS)));
     };
     run_configured_cluster(configure, async |mut cluster| {
         send_slow_payments(&mut cluster, RETENTION_MS).await;
@@ -211,7 +215,7 @@ fn one_verifier_cannot_end_a_backfill_by_omitting_messages_even_across_a_restart
             }
             for host in VALIDATORS {
                 let is_hidden = is_hidden.clone();
-                cluster.networks[host].intercept_responses::<GetChunk>(Direction::Outgoing, move |_, chunk| {
+                cluster.networks[host].intercept_responses::<GetSnapshotPart>(Direction::Outgoing, move |_, chunk| {
                     (!is_hidden.load(Ordering::Relaxed)).then_some(chunk)
                 });
             }

@@ -64,7 +64,7 @@ impl SpanReader {
         let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
         let headers = Arc::new(FinalizedHeaders::new(client.clone()));
         headers.insert(base.header.block().hash, base.header.header());
-        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record.clone());
+        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record);
         let input = start.state.header().input_cursor();
         let mut opened = Self {
             driver: driver.clone(),
@@ -147,12 +147,18 @@ impl SpanReader {
         Ok(())
     }
 
-    fn push_input(&mut self, span: &mut Span<ChainInput>, input: &BlockInput, height: Height) -> Result<(), ReplayError> {
+    fn push_input(
+        &mut self,
+        span: &mut Span<ChainInput>,
+        input: &BlockInput,
+        height: Height,
+    ) -> Result<(), ReplayError> {
         if input.number <= self.position.input.number {
             return Ok(());
         }
         // The validators can have pruned the inputs of blocks that this node has executed.
-        if input.parent_hash != self.position.input.hash && !self.skip_to_executed(input.number - 1, input.parent_hash) {
+        if input.parent_hash != self.position.input.hash && !self.skip_to_executed(input.number - 1, input.parent_hash)
+        {
             return Err(ReplayError::MissingInput { number: self.position.input.number + 1 });
         }
         let input = ChainInput::new(input.clone(), Some(height), self.driver.node.runtime.now());
