@@ -29,9 +29,7 @@ pub struct Config {
     pub state_retention: Duration,
     /// Time between writes of finalized state. A longer one merges more writes and replays more after a crash.
     pub checkpoint_interval: Duration,
-    /// Time between a verifier's snapshots for the storage group. It is cut to half of `retention`.
-    pub snapshot_interval: Duration,
-    /// A node whose replay is estimated to take longer loads a snapshot, and recomputes the skipped receipts later.
+    /// A node whose replay is estimated to take longer loads a snapshot, and restores the skipped history later.
     /// Clients rely on an operator's receipts, so one that still has its disk replays eight times as long.
     pub max_replay_duration: Duration,
 }
@@ -53,7 +51,6 @@ impl Config {
             state_memory_bytes: *DEFAULT_STATE_MEMORY_BYTES,
             state_retention: Duration::from_secs(3_600),
             checkpoint_interval: Duration::from_secs(2),
-            snapshot_interval: Duration::from_secs(600),
             max_replay_duration: Duration::from_secs(15),
         }
     }

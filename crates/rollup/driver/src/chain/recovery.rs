@@ -143,7 +143,7 @@ impl ChainDriver {
         }
     }
 
-    /// A stored state needs no allocation, but its snapshots do. So a node without the file must not pass for a working one.
+    /// A stored state needs no allocation, but a backfill from the genesis and a rebuild do. So a node without the file must not pass for a working one.
     pub(super) async fn check_allocation(&self) -> Result<(), Halt> {
         let (_permit, store) = (self.limits.load_permits.acquire().await, self.chain.store().clone());
         self.node.runtime.run_blocking(move || store.check_allocation()).await.map_err(Halt::Allocation)
