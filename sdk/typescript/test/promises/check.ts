@@ -44,16 +44,25 @@ function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchan
   }
 }
 
-function checkDurability(setup: Setup, model: Model, events: RunEvent[], finalExchanges: Exchange[], report: Report) {
-  const { hasRetention, retentionMs } = setup;
-  /** A block is gone only past the retention, or if a snapshot can have skipped it after a fault of that node. */
-  const isPruned = ({ node, chainId, params, error, endMs }: Exchange) => {
-    const chain = model.chains.get(chainId)!;
-    if (!hasRetention || error?.code !== ERROR_CODES.pruned || !chain.blocks[Number(params[0])]?.header) return false;
-    const [blockMs] = chain.getTimeRange(Number(params[0]));
-    const isLaterFault = ({ subject, timeMs }: RunEvent) => subject === node && timeMs >= blockMs;
-    return endMs - blockMs >= retentionMs || events.some(isLaterFault);
-  };
+/** After its backfill, a node has every block within its retention, whichever disks were lost. */
+function checkRetention(setup: Setup, model: Model, events: RunEvent[], exchanges: Exchange[], report: Report) {
+  for (const exchange of exchanges) {
+    const { method, node, chainId, params, error, startMs, endMs } = exchange;
+    const [chain, number] = [model.chains.get(chainId), Number(params[0])];
+    if (method !== "eth_getBlockReceipts" || error?.code !== ERROR_CODES.pruned || !chain?.blocks[number]?.header)
+      continue;
+    const lastEvent = events.findLast(({ subject, timeMs }) => subject === node && timeMs <= endMs);
+    if (lastEvent?.action !== "backfilled" || lastEvent.timeMs > startMs) continue;
+    const ageMs = endMs - chain.getTimeRange(number)[0];
+    if (!setup.hasRetention || ageMs < setup.retentionMs)
+      report("durability", `block ${number} is called pruned at the age of ${ageMs} ms`, exchange);
+  }
+}
+
+function checkDurability({ hasRetention }: Setup, model: Model, finalExchanges: Exchange[], report: Report) {
+  // `checkRetention` has checked the age.
+  const isPruned = ({ chainId, params, error }: Exchange) =>
+    hasRetention && error?.code === ERROR_CODES.pruned && model.chains.get(chainId)!.blocks[Number(params[0])]?.header;
   const answers = finalExchanges.filter(
     (exchange) => exchange.method === "eth_getBlockReceipts" && (exchange.result || isPruned(exchange)),
   );
@@ -183,7 +192,8 @@ export function checkRecord(entries: Entry[]) {
   }
   checkSupply(setup, exchanges, finalExchanges, report);
   checkStatusOrder(exchanges, report);
-  checkDurability(setup, model, events, finalExchanges, report);
+  checkRetention(setup, model, events, exchanges, report);
+  checkDurability(setup, model, finalExchanges, report);
   new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(upgradeMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);

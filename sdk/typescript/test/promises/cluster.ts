@@ -5,6 +5,7 @@ import { execFile, spawn } from "node:child_process";
 import { closeSync, existsSync, openSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Hex } from "viem";
 import type { Action, Endpoint } from "./record.js";
@@ -40,6 +41,14 @@ export const isReady = ({ metricsUrl }: Node) =>
   fetch(`${metricsUrl}/ready`, { signal: AbortSignal.timeout(2_000) })
     .then((response) => response.text().then(() => response.ok))
     .catch(() => false);
+
+/** Returns the value of each series of the metric `name`, and none if the node does not answer. */
+export async function readMetrics({ metricsUrl }: Node, name: string): Promise<number[]> {
+  const text = await fetch(`${metricsUrl}/metrics`, { signal: AbortSignal.timeout(4_000) })
+    .then((response) => response.text())
+    .catch(() => "");
+  return [...text.matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, "gm"))].map((match) => Number(match[1]));
+}
 
 function spawnLogged([program, ...commandArguments]: string[], logPath: string) {
   const log = openSync(logPath, "a");
@@ -195,6 +204,21 @@ export class Cluster {
   async backUpFiles({ dataDir }: Node) {
     // `cp` fails on the files that the node deletes meanwhile, and copies the others.
     await copyDirectory(dataDir, `${dataDir}.backup`).catch(() => {});
+  }
+
+  /** Records for each node that it has restored what its snapshots skipped. Returns false after a timeout. */
+  async waitForBackfills(): Promise<boolean> {
+    // The gauges are updated twice a second.
+    await sleep(1_000);
+    for (const node of this.getNodes("base", "operator", "verifier")) {
+      const isDone = async () => {
+        const values = await readMetrics(node, "interlane_rollup_backfill_pending");
+        return values.length > 0 && !values.includes(1);
+      };
+      if (!(await this.recorder.waitUntil(`the backfill of ${node.name}`, isDone))) return false;
+      this.recorder.addEvent("backfilled", node.name);
+    }
+    return true;
   }
 
   /** Returns false if a node has exited or stays unready. Both are recorded. */

@@ -8,6 +8,7 @@ import {
   moveRollup,
   raiseGasTarget,
   replaceNode,
+  setHistoryPolicy,
   upgradeNodes,
   upgradeNodesInTurn,
 } from "./changes.js";
@@ -16,6 +17,7 @@ import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
 import { EXPENSIVE_CALL, GAS_BURNING_CALL, STORAGE_CALL, type Load } from "./load.js";
 import type { Random } from "./random.js";
+import { createRebuildScenarios } from "./rebuilds.js";
 import { getTimeMs, LASTING_STEP_SECONDS } from "./record.js";
 
 const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
@@ -349,10 +351,12 @@ export type Schedule = {
 };
 
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
-export async function injectFaults(cluster: Cluster, load: Load, random: Random, schedule: Schedule) {
+export async function injectFaults(cluster: Cluster, load: Load, random: Random, schedule: Schedule, retentionMs: number) {
   const { durationMs, shard, isUpgrade, rollingUpgrade } = schedule;
+  const hasFloor = retentionMs > 0;
   const deadlineMs = shard ? Infinity : getTimeMs() + durationMs;
-  const scenarios = createScenarios(cluster, load, random);
+  const scenarios = { ...createScenarios(cluster, load, random), ...createRebuildScenarios(cluster, random, hasFloor) };
+
   const unknownName = schedule.names?.find((name) => !(name in scenarios));
   if (unknownName) throw new Error(`unknown scenario ${unknownName}; expected one of ${Object.keys(scenarios)}`);
   const names = (schedule.names ?? Object.keys(scenarios)).filter(
@@ -372,6 +376,7 @@ export async function injectFaults(cluster: Cluster, load: Load, random: Random,
     if (!(await upgradeNodesInTurn(cluster, rollingUpgrade.areValidatorsLast, scenarios["wipe-one-per-role"]))) return;
     await scenarios["activate-rules"]();
   }
+  await setHistoryPolicy(cluster, retentionMs);
   do {
     for (const name of random.shuffleItems(names)) {
       console.log(`${new Date().toISOString()} ${name}`);

@@ -116,13 +116,14 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   await recorder.waitForTask("the deployment of the recipients", load.deployRecipients());
 
   const clients = load.runClients();
-  await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule);
+  await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule, retentionMs);
   load.isStopping = true;
   await recorder.waitForTask("a receipt for every signed nonce", clients);
   readers.forEach((reader) => (reader.isDraining = true));
   await waitForOutcomes(recorder, readers);
 
   readers.forEach((reader) => (reader.isStopping = true));
+  await cluster.waitForBackfills();
   recorder.addEvent("final-read", "every endpoint");
   await Promise.all(readers.map((reader) => reader.readBalances().then(() => reader.readHistory())));
   if (await cluster.waitUntilReady()) await cluster.recordStatistics();

@@ -72,7 +72,7 @@ export type Setup = {
 /**
  * `exit` is a stop that the run did not cause. `ordered` marks a batch that is never resent. `final-read` follows the
  * last fault and the last transaction. `rebuild` and `restart` are a node's own reactions to damaged data and to a refused
- * resource. `unassign` takes a rollup from a node.
+ * resource. `unassign` takes a rollup from a node. `backfilled` follows the end of all of a node's backfills.
  */
 /** The size of the steps of all validators' clocks that last long enough to reach block time. */
 export const LASTING_STEP_SECONDS = 5;
@@ -98,6 +98,7 @@ export type Action =
   | "ordered"
   | "pool-full"
   | "price-rise"
+  | "backfilled"
   | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
 /** Shows which mechanisms a rollup node has used. `stateReadCount` covers only its last process. */
