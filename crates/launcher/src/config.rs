@@ -64,6 +64,7 @@ pub struct RollupSettings {
     pub deferred_capacity_bytes: Option<usize>,
     pub state_memory_bytes: Option<usize>,
     pub checkpoint_interval_ms: Option<u64>,
+    /// Accepted for the files of earlier releases. It has no effect.
     pub snapshot_interval_ms: Option<u64>,
     pub max_replay_ms: Option<u64>,
     /// Makes this an archive node, which keeps the state of every block that it holds.

@@ -157,7 +157,9 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
     config.state_memory_bytes = rollup.state_memory_bytes.unwrap_or(config.state_memory_bytes);
     config.checkpoint_interval =
         rollup.checkpoint_interval_ms.map_or(config.checkpoint_interval, Duration::from_millis);
-    config.snapshot_interval = rollup.snapshot_interval_ms.map_or(config.snapshot_interval, Duration::from_millis);
+    if rollup.snapshot_interval_ms.is_some() {
+        tracing::warn!("rollup.snapshot_interval_ms has no effect: the registry's history policy sets the interval");
+    }
     config.max_replay_duration = rollup.max_replay_ms.map_or(config.max_replay_duration, Duration::from_millis);
     config.state_retention = Duration::from_millis(rpc.state_retention_ms);
     if rollup.keep_all_states {

@@ -90,6 +90,7 @@ impl NodeControl {
             }
             LieMode::UnfinalizedRoot => Lie::UnfinalizedRoot,
             LieMode::FalseRefund => Lie::FalseRefund,
+            LieMode::CorruptHistory => Lie::CorruptHistory,
         })
     }
 }

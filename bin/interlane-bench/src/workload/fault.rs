@@ -80,4 +80,5 @@ pub enum LieMode {
     Withhold,
     UnfinalizedRoot,
     FalseRefund,
+    CorruptHistory,
 }

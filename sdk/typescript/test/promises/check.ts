@@ -51,7 +51,7 @@ function checkRetention(setup: Setup, model: Model, events: RunEvent[], exchange
     const [chain, number] = [model.chains.get(chainId), Number(params[0])];
     if (method !== "eth_getBlockReceipts" || error?.code !== ERROR_CODES.pruned || !chain?.blocks[number]?.header)
       continue;
-    const lastEvent = events.findLast(({ subject, timeMs }) => subject === node && timeMs <= endMs);
+    const lastEvent = events.filter(({ subject, timeMs }) => subject === node && timeMs <= endMs).at(-1);
     if (lastEvent?.action !== "backfilled" || lastEvent.timeMs > startMs) continue;
     const ageMs = endMs - chain.getTimeRange(number)[0];
     if (!setup.hasRetention || ageMs < setup.retentionMs)

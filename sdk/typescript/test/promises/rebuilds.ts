@@ -40,7 +40,16 @@ async function runWithLiars(cluster: Cluster, liars: Node[], runTask: () => Prom
     writeFileSync(getControlPath(node), JSON.stringify([{ action: { action: "lie", mode: "corrupt_history" } }]));
     node.command[0] = join(dirname(interlaneBinary), "interlane-bench");
   }
+  let corruptedCount = 0;
+  const countCorruptions = async () => {
+    const counts = await Promise.all(liars.map((node) => readMetrics(node, "interlane_faults_corrupted_messages_total")));
+    corruptedCount = Math.max(corruptedCount, ...counts.flat());
+  };
+  // The counters start again when a liar is rebuilt.
+  const timer = setInterval(countCorruptions, 500);
   if (await restartNodes(cluster, liars, "current")) await runTask();
+  clearInterval(timer);
+  await cluster.recorder.waitUntil("a corrupted answer of a liar", () => corruptedCount > 0);
   for (const [index, node] of liars.entries()) {
     rmSync(getControlPath(node));
     node.command[0] = programs[index];
