@@ -1,0 +1,54 @@
+# One backfill restores what a snapshot skips
+
+**Problem.** A rollup node that loaded a snapshot had four ways to regain its history: a replay from the genesis or from a saved copy of its old state, a copy of blocks that a threshold
+of verifiers had to send in full, a copy of outbox entries, and a replay from the verifiers' older snapshots. Each decided by itself whether it applied, from settings and from what peers said that they
+prune. Readiness waited for the copies, because on a pruned network nothing else kept a rolling rebuild from losing the history. The replay slept 200 µs for each receipt, so it made 5,000 a second
+while the busiest rollup makes 15,000, and pruning overtook it. LOSS-4, LOSS-39 and LOSS-41 remained after 26 follow-up fixes.
+
+**Decision.** With [one floor](retention-floor.md), a replay is always possible above it, so the copy is only an optimization there, and readiness waits for neither.
+
+1. An import stores a marker with the snapshot. Only that marker says whether a backfill is pending. LOSS-41 came from inferring it from the age of the oldest block.
+2. The node copies blocks and entries downwards from any one peer, until every peer has nothing more.
+3. Unless a threshold of verifiers, so also a correct one, say that their own history is complete for the caller's retention and have nothing more, it also replays. The start is the newest certified snapshot
+   before its retention, else the genesis, else the chain's origin.
+
+## What one peer can prove
+
+A block's hash covered only each receipt's hash, result, gas and logs.
+
+| Option for senders, revert data, messages and returns | Verdict |
+|---|---|
+| Recover each sender, and derive messages from their ids | A recovery costs more than the rest of a copy together, and revert data stays unproved |
+| Add the fields to each receipt's leaf | Changes the receipt proof, so every released light client would break |
+| A new header field | Changes the header's encoding, with the same effect |
+| **One more leaf at the end of the receipts' tree** | Chosen. Proofs carry their leaf count, so old clients verify them unchanged. A reader needs no version: the root matches with the leaf or without it |
+
+The leaf makes the text of an EVM halt part of the rules. That text came from the library, and for precompiles from their backend, so it is now a table of our own. Which of two simultaneous causes of a halt
+the library reports is now consensus too, and a change of it would need a new rules version.
+
+We had assumed that this one leaf made a page self-verifying. It does not: RPC shows each block's `stateRoot`, which belongs to its commitment, and no block hash can cover that, because execution never waits for the trie.
+
+| Option for commitments | Verdict |
+|---|---|
+| Drop them | A rebuilt node would answer `stateRoot` zero where its peers give a root |
+| A hash chain of commitments in each chain's record | Self-verifying, but it changes the record that light clients decode, and the stored headers |
+| Read them from the base layer | A feed checks 1,000 to 2,500 blocks a second for each chain, which is under 3 times real time for 40 chains, and it ends at the floor |
+| **A threshold of verifiers confirm 41 bytes for each block; validators prove the rest** | Chosen. The validators' proofs are needed only when too few verifiers have the history |
+
+The same confirmation carries a hash of the details for blocks from before version 4. We had planned to serve those by replay alone. That would have lost something that 639ee01 could do: a node without
+retention, on a network whose validators prune, could copy them from its verifiers, and no replay reaches them.
+
+Blocks now come from one untrusted peer, so a record's claimed size is bounded by its verified header before it is decompressed, and the record is encoded again before it is stored.
+
+## What was deleted, and what stayed
+
+- The copy of the replaced state as a replay's start. It cost a whole state's write at each import, and a peer's copy is faster than that replay.
+- The 16 MiB of resolved messages in each stored snapshot, the ranking and merging of sources, and the pause of the replay.
+- The ranges of entries below a gap stayed, although the design review listed them for deletion. A replay builds such a range, and they are all that the only node without retention has after a long outage (LOSS-24).
+- A reader of the old snapshots stayed, for networks whose floor has not moved yet. Converting them on the storage nodes was rejected, because they are differences from the genesis allocation, which those nodes lack.
+
+## Costs
+
+- Below the floor, history survives only on nodes with a longer retention and in the archive. A rolling rebuild keeps it only if the operator waits for `interlane_rollup_backfill_pending`.
+- With one of three verifiers down, a rebuilt verifier cannot get a threshold's confirmation, and replays its retention although its copy is complete. That costs only CPU.
+- The inputs that a chain pins below the floor have no commitments between them, so a replay holds their blocks in memory together. That is up to one snapshot interval of blocks, and only after all of a rollup's nodes were down for longer than the retention.
