@@ -87,16 +87,6 @@ impl ChainStore {
         self.node.replace_state(StateSlot::Current(self.index), block)
     }
 
-    /// Checks that the allocation file exists and has the hash that the genesis names, without deriving its entries.
-    pub fn check_allocation(&self) -> Result<(), StorageError> {
-        let allocation = (self.load_allocation)(&self.spec).map_err(StorageError::Allocation)?;
-        if allocation.compute_hash() == self.spec.genesis.allocation_hash {
-            Ok(())
-        } else {
-            self.list_genesis_entries().map(drop)
-        }
-    }
-
     /// Loads block 0 from the allocation file.
     pub fn load_genesis(&self) -> Result<FinalizedBlock, StorageError> {
         let entries = self.list_genesis_entries()?;

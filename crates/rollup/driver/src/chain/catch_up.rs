@@ -207,6 +207,12 @@ impl ChainDriver {
         Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable })
     }
 
+    /// Returns whether a replay from the genesis is expected to exceed its limit.
+    pub(super) fn is_replay_long(&self) -> bool {
+        let block_count = count_skippable_blocks(&self.chain.read_progress());
+        BUSY_BLOCK_REPLAY_DURATION.mul_f64(block_count as f64) > self.node.config.max_replay_duration
+    }
+
     /// Returns once a snapshot is expected to be faster than the rest of the replay. Uncommitted blocks never count,
     /// because no snapshot has them.
     async fn wait_for_slow_replay(&self) {

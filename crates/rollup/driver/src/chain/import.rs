@@ -4,12 +4,24 @@ use std::time::Duration;
 
 use tracing::{info, warn};
 
+use super::sync::INITIAL_PEER_TIMEOUT;
 use super::{ChainDriver, Halt, Recovery};
 use crate::StorageError;
 use crate::legacy_snapshot::{self, LegacyError, SignerSet};
 use crate::snapshot::LoadedSnapshot;
 
+/// A peer releases the snapshot that it has offered if no part is requested for a while.
+const MAX_OFFER_AGE: Duration = Duration::from_secs(10);
+
 impl ChainDriver {
+    /// Returns whether a snapshot has become the first state of the chain. That spares an allocation of gigabytes.
+    pub(super) async fn import_first_snapshot(&self, recovery: &Recovery) -> bool {
+        let _permit = self.limits.recovery_permits.acquire().await;
+        info!(chain = %self.chain.id(), "catching up");
+        // If the import halts for lack of the allocation, so does the load of the genesis.
+        matches!(self.import_snapshot(0, false, INITIAL_PEER_TIMEOUT, recovery).await, Ok(true))
+    }
+
     /// Returns whether the state is now that of a block above `above_number`. With `is_last_resort`, nothing else can
     /// continue the chain.
     pub(super) async fn import_snapshot(

@@ -118,11 +118,10 @@ impl ChainDriver {
     }
 
     async fn drive_chain(self: &Arc<Self>) -> Result<std::convert::Infallible, Halt> {
-        let (recovery, has_state) = (self.start_recovery(), self.chain.store().has_state());
+        let recovery = self.start_recovery();
         self.load_stored_state(&recovery).await?;
         tokio::select! {
             biased;
-            Err(halt) = self.check_allocation(), if has_state => Err(halt),
             result = self.run_sync_actions(recovery) => result,
             never = self.report_commitments() => match never {},
         }

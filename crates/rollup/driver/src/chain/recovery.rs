@@ -143,12 +143,6 @@ impl ChainDriver {
         }
     }
 
-    /// A stored state needs no allocation, but a backfill from the genesis and a rebuild do. So a node without the file must not pass for a working one.
-    pub(super) async fn check_allocation(&self) -> Result<(), Halt> {
-        let (_permit, store) = (self.limits.load_permits.acquire().await, self.chain.store().clone());
-        self.node.runtime.run_blocking(move || store.check_allocation()).await.map_err(Halt::Allocation)
-    }
-
     async fn open_stored_state(&self, recovery: &Recovery) -> Result<(), StorageError> {
         let (runtime, history, (header, state_root)) =
             (&self.node.runtime, self.history.clone(), self.chain.store().describe_genesis());
@@ -166,7 +160,7 @@ impl ChainDriver {
         Ok(())
     }
 
-    /// Migrates the state of an earlier release, or else stores the genesis.
+    /// Migrates the state of an earlier release, or else stores a snapshot or the genesis.
     async fn create_stored_state(&self, history: ChainHistory, recovery: &Recovery) -> Result<(), StorageError> {
         let permit = recovery.acquire_load_permit().await;
         // A bulk job can run twice at once, which would double the disk space that a migration needs.
@@ -177,6 +171,9 @@ impl ChainDriver {
             // The priority depends on the chain's record, but the load does not.
             let first_record = self.chain.wait_until(|progress| progress.get_finalized_record().map(drop));
             self.node.runtime.timeout(MAX_CHAIN_LAG, first_record).await.ok();
+            if self.is_replay_long() && self.import_first_snapshot(recovery).await {
+                return Ok(());
+            }
             let _permit = recovery.acquire_load_permit().await;
             let (loader, store) = (self.chain.store().clone(), self.chain.store().clone());
             let genesis = recovery.jobs.run_job(move || loader.load_genesis()).await?;

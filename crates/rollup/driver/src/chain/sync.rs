@@ -12,7 +12,7 @@ pub(super) const MAX_LIVE_BACKLOG: u64 = 16;
 /// Batches that stay unreachable for this long are assumed to be lost.
 const MISSING_BATCH_TIMEOUT: Duration = Duration::from_secs(30);
 /// Time after which an unresponsive peer is skipped. It doubles with each failed replay, for peers that are only slow.
-const INITIAL_PEER_TIMEOUT: Duration = Duration::from_secs(1);
+pub(super) const INITIAL_PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -245,29 +245,3 @@ fn node_releases_an_old_proved_state() {
         cluster.simulation.wait_until(std::time::Duration::from_secs(10), || count_references() == 1).await;
     });
 }
-
-#[test]
-fn storage_group_deletes_the_snapshot_of_a_former_verifier() {
-    run_configured_cluster(
-        |config| {
-            config.retention = Some(Duration::from_secs(2));
-            Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
-        },
-        async |mut cluster| {
-            let list_signers = async |cluster: &Cluster| {
-                let listed =
-                    interlane_availability::list_snapshots(&cluster.client, &cluster.keys.genesis.validators, SOURCE);
-                BTreeSet::from_iter(listed.await.into_iter().map(|descriptor| descriptor.signature.signer))
-            };
-            cluster.send_payments(OPERATOR, SOURCE, SOURCE, 100).await;
-            let verifiers = VERIFIERS.map(|host| cluster.get_node_id(host));
-            assert_eq!(list_signers(&cluster).await, verifiers.into());
-
-            let verifiers = [verifiers[0], verifiers[1]];
-            let change = RegistryOperation::SetVerifiers { chain: SOURCE, verifiers: verifiers.into(), threshold: 2 };
-            add_rollup(&cluster, vec![change]);
-            cluster.sleep_ms(5_000).await;
-            assert_eq!(list_signers(&cluster).await, verifiers.into());
-        },
-    );
-}

@@ -126,7 +126,7 @@ fn node_that_falls_out_of_the_live_window_replays() {
 
 #[test]
 fn blocks_that_a_snapshot_skipped_are_backfilled() {
-    // The second case restarts after the backfill's first write, which then has only the genesis to start from.
+    // The second case restarts after the replay's first write.
     for is_interrupted in [false, true] {
         run_configured_cluster(
             |config| config.max_replay_duration = std::time::Duration::ZERO,
@@ -135,6 +135,7 @@ fn blocks_that_a_snapshot_skipped_are_backfilled() {
                 let image = cluster.simulation.copy_disk(OPERATOR);
                 cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 400).await;
                 cluster.sleep_ms(1_000).await;
+                cluster.withhold_history();
                 if is_interrupted {
                     cluster.simulation.wipe_disk(OPERATOR)
                 } else {
@@ -145,8 +146,10 @@ fn blocks_that_a_snapshot_skipped_are_backfilled() {
                 assert!(get_earliest_number(&cluster, OPERATOR) > 1);
                 if is_interrupted {
                     let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+                    cluster.simulation.set_job_delay(OPERATOR, std::time::Duration::from_millis(20));
                     cluster.simulation.wait_until(TIMEOUT, || history.get_header(1).is_ok()).await;
                     assert!(history.get_earliest_number() > 1);
+                    cluster.simulation.set_job_delay(OPERATOR, std::time::Duration::ZERO);
                     cluster.start_host(OPERATOR).await;
                     cluster.assert_first_balance(OPERATOR, 450).await;
                 }

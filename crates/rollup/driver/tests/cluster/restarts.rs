@@ -179,9 +179,26 @@ fn schedule_change(cluster: &Cluster, operations: Vec<RegistryOperation>) {
 }
 
 #[test]
-fn a_restart_without_the_allocation_file_halts_the_chain() {
+fn a_restart_and_a_rebuild_from_a_snapshot_need_no_allocation_file() {
+    let configure = |config: &mut interlane_rollup::Config| config.max_replay_duration = std::time::Duration::ZERO;
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.sleep_ms(2_000).await;
+        cluster.config.load_allocation = std::sync::Arc::new(|_| Err(std::io::ErrorKind::NotFound.into()));
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 5).await;
+        cluster.simulation.wipe_disk(OPERATOR);
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 5).await;
+        cluster.wait_for_backfill(OPERATOR).await;
+    });
+}
+
+#[test]
+fn a_start_from_the_genesis_without_the_allocation_file_halts_the_chain() {
     run_cluster(async |mut cluster| {
         cluster.config.load_allocation = std::sync::Arc::new(|_| Err(std::io::ErrorKind::NotFound.into()));
+        cluster.simulation.wipe_disk(VERIFIERS[0]);
         cluster.start_host(VERIFIERS[0]).await;
         cluster.sleep_ms(2_000).await;
         let error = cluster.nodes[VERIFIERS[0]].check_ready().unwrap_err().to_string();

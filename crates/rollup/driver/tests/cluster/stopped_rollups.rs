@@ -9,9 +9,10 @@ use interlane_execution::UnsignedTransaction;
 use interlane_network::{Direction, Network};
 use interlane_primitives::limits::MAX_BATCH_GAS;
 use interlane_primitives::{Hash, RegistryChange, RegistryOperation};
-use interlane_wire::base::{GetBaseStatus, GetHeaders, PostAttestation};
+use interlane_wire::base::{GetHeaders, PostAttestation};
+use interlane_wire::rollup::GetHistoryStatus;
 use interlane_wire::sequencer::SubmitTransactions;
-use interlane_wire::storage::{GetBatches, ListPruningNodes, UploadBatches};
+use interlane_wire::storage::{GetBatches, UploadBatches};
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -160,9 +161,10 @@ fn a_backfill_continues_after_a_restart_although_the_earlier_batches_are_pruned(
         |config| config.max_replay_duration = Duration::ZERO,
         async |mut cluster| {
             let pruned_digests = skip_blocks(&mut cluster).await;
-            let get_history = |cluster: &Cluster| cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+            let get_history = |cluster: &Cluster| cluster.get_history(OPERATOR);
             for has_restarted in [false, true] {
                 cluster.start_host(OPERATOR).await;
+                cluster.networks[OPERATOR].intercept_requests::<GetHistoryStatus>(Direction::Outgoing, move |_, request| has_restarted.then_some(request));
                 let pruned_digests = pruned_digests.clone();
                 cluster.networks[OPERATOR].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
                     (has_restarted && !request.0.iter().any(|digest| pruned_digests.contains(digest)))
@@ -177,70 +179,22 @@ fn a_backfill_continues_after_a_restart_although_the_earlier_batches_are_pruned(
 }
 
 #[test]
-fn a_node_without_retention_skips_no_block_on_a_pruned_network() {
-    check_no_block_is_skipped(0);
-}
-
-#[test]
-fn a_node_without_retention_skips_no_block_if_the_first_validator_to_answer_keeps_everything() {
-    check_no_block_is_skipped(1);
-}
-
-#[test]
-fn a_node_without_retention_skips_no_block_if_only_storage_prunes() {
-    run_configured_cluster(
-        |config| config.max_replay_duration = Duration::ZERO,
-        async |mut cluster| {
+fn a_node_without_retention_skips_no_block_on_a_network_with_one_even_while_storage_is_briefly_silent() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        config.max_replay_duration = Duration::ZERO;
+        Arc::make_mut(&mut config.genesis).registry.rules.history.retention_ms = Some(3_600_000);
+    };
+    for silence in [Duration::ZERO, Duration::from_secs(12)] {
+        run_configured_cluster(configure, async |mut cluster| {
             skip_blocks(&mut cluster).await;
             cluster.start_host(OPERATOR).await;
-            let network = &cluster.networks[OPERATOR];
-            network.intercept_responses::<ListPruningNodes>(Direction::Incoming, |peer, _| Some(vec![peer]));
-            cluster.assert_first_balance(OPERATOR, 400).await;
-            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_import_count(), 0);
-        },
-    );
-}
-
-#[test]
-fn a_node_without_retention_skips_no_block_while_storage_is_briefly_silent() {
-    run_configured_cluster(
-        |config| config.max_replay_duration = Duration::ZERO,
-        async |mut cluster| {
-            skip_blocks(&mut cluster).await;
-            cluster.start_host(OPERATOR).await;
-            let (network, runtime) = (&cluster.networks[OPERATOR], cluster.simulation.runtime().clone());
-            let end_time = runtime.now() + Duration::from_secs(12);
-            network.intercept_responses::<ListPruningNodes>(Direction::Incoming, |peer, _| Some(vec![peer]));
-            network.intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
-                (runtime.now() > end_time).then_some(request)
+            let runtime = cluster.simulation.runtime().clone();
+            let end_time = runtime.now() + silence;
+            cluster.networks[OPERATOR].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
+                (runtime.now() >= end_time).then_some(request)
             });
             cluster.assert_first_balance(OPERATOR, 400).await;
-            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_import_count(), 0);
-        },
-    );
-}
-
-/// All validators have pruned, apart from the first `unpruned_count` that answer.
-fn check_no_block_is_skipped(unpruned_count: usize) {
-    run_configured_cluster(
-        |config| config.max_replay_duration = Duration::ZERO,
-        async |mut cluster| {
-            skip_blocks(&mut cluster).await;
-            cluster.start_host(OPERATOR).await;
-            let unpruned = Mutex::new(BTreeSet::new());
-            cluster.networks[OPERATOR].intercept_responses::<GetBaseStatus>(
-                Direction::Incoming,
-                move |peer, mut status| {
-                    let mut unpruned = unpruned.lock();
-                    if unpruned.len() < unpruned_count {
-                        unpruned.insert(peer);
-                    }
-                    status.earliest_height = u64::from(!unpruned.contains(&peer));
-                    Some(status)
-                },
-            );
-            cluster.assert_first_balance(OPERATOR, 400).await;
-            assert_eq!(cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().get_earliest_number(), 1);
-        },
-    );
+            assert_eq!(cluster.get_history(OPERATOR).get_import_count(), 0);
+        });
+    }
 }

@@ -36,6 +36,7 @@ fn a_backfilled_block_is_found_although_an_earlier_search_missed_it() {
         let block = cluster.get_chain(VERIFIERS[0], SOURCE).get_history().unwrap().get_block(1).unwrap().unwrap();
         let (hash, id) = (block.receipts[0].hash, block.receipts[0].sent_messages[0].id);
 
+        cluster.withhold_history();
         cluster.simulation.wipe_disk(OPERATOR);
         cluster.start_host(OPERATOR).await;
         cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
@@ -43,6 +44,7 @@ fn a_backfilled_block_is_found_although_an_earlier_search_missed_it() {
         assert_eq!(endpoint.call_method("interlane_getMessageStatus", json!(id)), Err(ErrorCode::PrunedHistory));
 
         let history = cluster.get_chain(OPERATOR, SOURCE).get_history().unwrap().clone();
+        cluster.simulation.set_job_delay(OPERATOR, Duration::from_millis(20));
         cluster.simulation.wait_until(TIMEOUT, || history.get_header(1).is_ok()).await;
         assert!(history.get_earliest_number() > 1, "expected an unfinished backfill");
         let messages = endpoint.call_method("interlane_getMessagesByTransaction", json!(hash)).unwrap();

@@ -8,7 +8,7 @@ use interlane_execution::ChainState;
 use interlane_follower::FetchError;
 use interlane_history::{BlockCommitment, HistoryError, ReplayedBlock};
 use interlane_primitives::{ChainIndex, SnapshotId};
-use interlane_wire::base::GetBaseStatus;
+use interlane_wire::base::{ChainFilter, GetBaseStatus};
 use tokio::sync::OwnedMutexGuard;
 use tracing::{info, warn};
 
@@ -99,9 +99,10 @@ impl Backfill {
         if let Some(id) = table.get_snapshots(index).iter().rfind(|id| id.base_height <= cutoff_height) {
             return self.replay_from_snapshot(id, &jobs).await;
         }
+        let origin = table.find_origin(index);
         // Validators and storage nodes may keep more than the floor requires.
-        let Err(genesis_error) = self.replay_from_genesis(&jobs).await else { return Ok(()) };
-        match table.find_origin(index) {
+        let Err(genesis_error) = self.replay_from_genesis(origin.is_some(), &jobs).await else { return Ok(()) };
+        match origin {
             _ if !self.history.is_backfill_pending() => {}
             Some(id) => self.replay_from_snapshot(id, &jobs).await?,
             None if table.floor_height == 0 && genesis_error.is_pruned() => self.replay_from_legacy(&jobs).await?,
@@ -110,12 +111,20 @@ impl Backfill {
         if genesis_error.is_pruned() { Ok(()) } else { Err(genesis_error) }
     }
 
-    async fn replay_from_genesis(&self, jobs: &BulkJobs) -> Result<(), BackfillError> {
+    async fn replay_from_genesis(&self, has_origin: bool, jobs: &BulkJobs) -> Result<(), BackfillError> {
         let (registry, store) = (self.node.get_registry(), self.driver.chain.store().clone());
         let validators = &registry.chains[usize::from(ChainIndex::LEDGER.0)].verifiers;
         let statuses = join_all(validators.iter().map(|&validator| self.call_peer(validator, &GetBaseStatus))).await;
         // The replay fails at once if the chain has an input that is pruned, so this height needs no proof.
         let earliest_height = statuses.iter().flatten().map(|status| status.earliest_height).min().unwrap_or(0);
+        if has_origin && earliest_height > 0 {
+            let filter = ChainFilter::Only([self.driver.chain.index()].into_iter().collect());
+            let earliest = self.node.base_client.fetch_state_at(earliest_height, &filter).await;
+            // This spares the load of a large allocation.
+            if !earliest.is_ok_and(|state| state.chains.iter().all(|chain| chain.record.input.number == 0)) {
+                return Err(ReplayError::MissingInput { number: 1 }.into());
+            }
+        }
         let genesis = jobs.run_job(move || store.load_genesis()).await?;
         self.replay_blocks(FinalizedBlock { resume_height: earliest_height.saturating_add(1), ..genesis }, jobs).await
     }
