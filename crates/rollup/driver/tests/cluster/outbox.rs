@@ -1,6 +1,6 @@
 //! Deliveries from the node's outbox, through pruning, snapshots and changes of the registry.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
