@@ -70,6 +70,12 @@ export async function raiseGasTarget(cluster: Cluster) {
   await applyChange(cluster, `set-fees --target-gas-per-second ${TARGET_GAS_PER_SECOND + 100 * (changeCount + 1)}`);
 }
 
+/** Selects the shortest snapshot interval, which is 256 base blocks. A `retentionMs` of 0 keeps everything. */
+export async function setHistoryPolicy(cluster: Cluster, retentionMs: number) {
+  const retention = retentionMs > 0 ? `--retention ${retentionMs}ms` : "--keep-everything";
+  await applyChange(cluster, `set-history --snapshot-interval 1s ${retention}`);
+}
+
 /** Freezes a rollup while `runTask` runs. */
 export async function freezeRollup(cluster: Cluster, chainId: number, runTask: () => Promise<unknown>) {
   await applyChange(cluster, `freeze --rollup ${chainId}`);

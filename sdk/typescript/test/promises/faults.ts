@@ -351,7 +351,13 @@ export type Schedule = {
 };
 
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
-export async function injectFaults(cluster: Cluster, load: Load, random: Random, schedule: Schedule, retentionMs: number) {
+export async function injectFaults(
+  cluster: Cluster,
+  load: Load,
+  random: Random,
+  schedule: Schedule,
+  retentionMs: number,
+) {
   const { durationMs, shard, isUpgrade, rollingUpgrade } = schedule;
   const hasFloor = retentionMs > 0;
   const deadlineMs = shard ? Infinity : getTimeMs() + durationMs;

@@ -42,7 +42,9 @@ async function runWithLiars(cluster: Cluster, liars: Node[], runTask: () => Prom
   }
   let corruptedCount = 0;
   const countCorruptions = async () => {
-    const counts = await Promise.all(liars.map((node) => readMetrics(node, "interlane_faults_corrupted_messages_total")));
+    const counts = await Promise.all(
+      liars.map((node) => readMetrics(node, "interlane_faults_corrupted_messages_total")),
+    );
     corruptedCount = Math.max(corruptedCount, ...counts.flat());
   };
   // The counters start again when a liar is rebuilt.
@@ -57,15 +59,20 @@ async function runWithLiars(cluster: Cluster, liars: Node[], runTask: () => Prom
 }
 
 async function readFloorHeight(cluster: Cluster): Promise<number> {
-  const heights = await Promise.all(cluster.getNodes("base").map((node) => readMetrics(node, "interlane_base_floor_height")));
+  const heights = await Promise.all(
+    cluster.getNodes("base").map((node) => readMetrics(node, "interlane_base_floor_height")),
+  );
   return Math.max(0, ...heights.flat());
 }
-
 
 /** Waits until the floor has passed the current base block. */
 async function waitForFloor(cluster: Cluster) {
   const [height] = await readMetrics(cluster.getNodes("base")[0], "interlane_base_finalized_height");
-  await cluster.recorder.waitUntil(`a floor above ${height}`, async () => (await readFloorHeight(cluster)) > height, 500);
+  await cluster.recorder.waitUntil(
+    `a floor above ${height}`,
+    async () => (await readFloorHeight(cluster)) > height,
+    500,
+  );
 }
 
 /** Once every backfill has ended, reads recent blocks of every endpoint. Those within the retention must be served. */
@@ -95,5 +102,7 @@ export function createRebuildScenarios(cluster: Cluster, random: Random, hasFloo
       });
     });
   };
-  return Object.fromEntries(listOrders(STEPS).map((order) => [`rebuild-${order.join("-then-")}`, rebuildInOrder(order)]));
+  return Object.fromEntries(
+    listOrders(STEPS).map((order) => [`rebuild-${order.join("-then-")}`, rebuildInOrder(order)]),
+  );
 }

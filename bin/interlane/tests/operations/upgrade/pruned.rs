@@ -153,7 +153,7 @@ async fn every_node_is_rebuilt_after_the_activation() {
 async fn unresolved_messages_survive_the_first_floor_and_the_loss_of_every_rollup_node() {
     let mut network = PrunedNetwork::start(|_| false).await;
     network.activate_rules().await;
-    network.release.apply_change("SET_HISTORY").await;
+    network.release.apply_change("set-history --retention 1s --snapshot-interval 1s").await;
     network.wait_for_header(|header| header.get_floor_height() > 0).await;
     // The other nodes keep what their settings keep, although it is below the floor.
     network.rebuild_nodes(|node| node.name == "verifier-0").await;

@@ -32,9 +32,12 @@ impl ChainDriver {
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
         let mut snapshots = Vec::new();
-        if let Some(manifest) = self.snapshots.find_newest(above_number, peer_timeout).await {
-            let _permit = recovery.acquire_load_permit().await;
-            match self.snapshots.load(&manifest).await {
+        if let Some(mut offer) = self.snapshots.find_newest(above_number, peer_timeout).await {
+            let (offered_at, _permit) = (self.node.runtime.now(), recovery.acquire_load_permit().await);
+            if self.node.runtime.now() > offered_at + MAX_OFFER_AGE {
+                offer = self.snapshots.find_newest(above_number, peer_timeout).await.unwrap_or(offer);
+            }
+            match self.snapshots.load(&offer).await {
                 Ok(snapshot) => snapshots.push(snapshot),
                 Err(error) => warn!(chain = %self.chain.id(), %error, "failed to load a snapshot"),
             }

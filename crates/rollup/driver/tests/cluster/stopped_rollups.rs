@@ -164,7 +164,10 @@ fn a_backfill_continues_after_a_restart_although_the_earlier_batches_are_pruned(
             let get_history = |cluster: &Cluster| cluster.get_history(OPERATOR);
             for has_restarted in [false, true] {
                 cluster.start_host(OPERATOR).await;
-                cluster.networks[OPERATOR].intercept_requests::<GetHistoryStatus>(Direction::Outgoing, move |_, request| has_restarted.then_some(request));
+                cluster.networks[OPERATOR]
+                    .intercept_requests::<GetHistoryStatus>(Direction::Outgoing, move |_, request| {
+                        has_restarted.then_some(request)
+                    });
                 let pruned_digests = pruned_digests.clone();
                 cluster.networks[OPERATOR].intercept_requests::<GetBatches>(Direction::Outgoing, move |_, request| {
                     (has_restarted && !request.0.iter().any(|digest| pruned_digests.contains(digest)))
