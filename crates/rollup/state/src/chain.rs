@@ -9,7 +9,7 @@ use interlane_execution::{
 };
 use interlane_history::{ChainHistory, HistoryError};
 use interlane_merkle::StateTrie;
-use interlane_primitives::{Bytes, ChainIndex, ChainSpec, Hash, Hashable, NetworkId, Registry, codec};
+use interlane_primitives::{Bytes, ChainIndex, ChainSpec, Hash, NetworkId, Registry, codec};
 use interlane_state_store::StoredState;
 use itertools::{EitherOrBoth, Itertools};
 use parking_lot::Mutex;

@@ -69,15 +69,26 @@ async fn assert_restored_history(cluster: &mut Cluster, groups: &[&[&'static str
     }
 }
 
+fn check_rebuilds(groups: &[&[&'static str]]) {
+    run_configured_cluster(prefer_snapshots_with_short_retention, async |mut cluster| {
+        assert_restored_history(&mut cluster, groups).await;
+        assert_pruned_log(&cluster).await;
+    });
+}
+
 #[test]
-fn the_retained_history_survives_the_loss_of_rollup_nodes_in_any_grouping() {
-    let in_turn = ROLLUP_HOSTS.each_ref().map(std::slice::from_ref);
-    for groups in [&[&ROLLUP_HOSTS[..]][..], &[&VERIFIERS[..2]], &in_turn] {
-        run_configured_cluster(prefer_snapshots_with_short_retention, async |mut cluster| {
-            assert_restored_history(&mut cluster, groups).await;
-            assert_pruned_log(&cluster).await;
-        });
-    }
+fn the_retained_history_survives_the_loss_of_every_rollup_node() {
+    check_rebuilds(&[&ROLLUP_HOSTS]);
+}
+
+#[test]
+fn the_retained_history_survives_the_loss_of_two_verifiers() {
+    check_rebuilds(&[&VERIFIERS[..2]]);
+}
+
+#[test]
+fn the_retained_history_survives_rebuilds_in_turn_that_wait_for_no_backfill() {
+    check_rebuilds(&ROLLUP_HOSTS.each_ref().map(std::slice::from_ref));
 }
 
 #[test]
@@ -190,14 +201,15 @@ fn a_finished_replay_restores_no_expired_block_and_is_not_repeated_after_a_resta
     });
 }
 
-/// Resolves messages that have waited for two retentions, and waits until snapshots omit them. The rollup is idle since
-/// before the retention, and its peers withhold the messages.
+/// Resolves messages whose blocks have left the retention, and waits until snapshots omit them.
 async fn resolve_old_messages(cluster: &mut Cluster) {
     cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
     cluster.sleep_ms(2 * RETENTION_MS + 5_000).await;
     cluster.start_default_relayer();
     cluster.wait_for_balance(&ROLLUP_HOSTS, DESTINATION, 40).await;
     cluster.sleep_ms(15_000).await;
+    cluster.send_payments(OPERATOR, SOURCE, SOURCE, 1).await;
+    cluster.sleep_ms(2_000).await;
 }
 
 #[test]
@@ -226,7 +238,7 @@ fn one_verifier_cannot_end_a_backfill_by_omitting_messages_even_across_a_restart
                 assert_eq!(get_first_index(&cluster, OPERATOR), 40, "a replay has ended before the restart");
                 cluster.start_host(OPERATOR).await;
                 is_hidden.store(false, Ordering::Relaxed);
-                cluster.wait_for_balance(&[OPERATOR], SOURCE, 0).await;
+                cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
             }
             cluster.wait_for_backfill(OPERATOR).await;
             assert_provable_messages(&cluster, OPERATOR).await;

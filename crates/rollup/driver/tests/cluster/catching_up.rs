@@ -131,7 +131,8 @@ fn every_rollup_node_is_rebuilt_within_seconds_after_pruning() {
                 cluster.start_default_relayer();
                 cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 50).await;
                 cluster.send_payments(OPERATOR, DESTINATION, SOURCE, 50).await;
-                cluster.sleep_ms(15_000).await;
+                cluster.wait_for_floor().await;
+                cluster.sleep_ms(5_000).await;
                 hung_hosts.iter().for_each(|host| cluster.simulation.set_isolated(host, true));
                 let hosts = Vec::from_iter(ROLLUP_HOSTS.into_iter().filter(|host| !hung_hosts.contains(host)));
                 hosts.iter().for_each(|host| cluster.simulation.wipe_disk(host));
