@@ -50,15 +50,35 @@ pub fn allocate_wallets(arguments: AllocateArguments) -> Result<()> {
 pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
     let workload = arguments.common.workload.load_workload()?;
     let directory = HostDirectory::new(&arguments.common.data_dir)?;
-    let Topology { hosts, settings, governors, governor_threshold, rollups: placed_rollups, .. } =
-        Topology::read(&arguments.topology)?;
+    let Topology {
+        hosts,
+        settings,
+        governors,
+        governor_threshold,
+        leaders,
+        storage_groups,
+        rollups: placed_rollups,
+        ..
+    } = Topology::read(&arguments.topology)?;
     let settings = adapt_settings(&workload, settings);
-    let mut topology =
-        Topology { hosts, settings, governors, governor_threshold, ..derive_spec(&workload).create_topology()? };
+    let mut topology = Topology {
+        hosts,
+        settings,
+        governors,
+        governor_threshold,
+        leaders,
+        storage_groups,
+        ..derive_spec(&workload).create_topology()?
+    };
     for rollup in &mut topology.rollups {
         let placed_rollup = placed_rollups.iter().find(|placed| placed.name == rollup.name);
-        Chain { operators: rollup.operators, verifiers: rollup.verifiers, .. } =
-            placed_rollup.cloned().unwrap_or_default();
+        Chain {
+            operators: rollup.operators,
+            verifiers: rollup.verifiers,
+            batchers: rollup.batchers,
+            storage_group: rollup.storage_group,
+            ..
+        } = placed_rollup.cloned().unwrap_or_default();
     }
     topology.compute_placement()?;
     let mut public_keys = PublicKeys::new();

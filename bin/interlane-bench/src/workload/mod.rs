@@ -70,9 +70,11 @@ pub struct Hardware {
 pub struct Topology {
     pub zones: usize,
     pub base_nodes: usize,
+    pub storage_nodes: Option<usize>,
     pub sequencers: usize,
     pub operators_per_rollup: usize,
     pub verifiers_per_rollup: usize,
+    pub verifier_threshold: Option<u16>,
     pub relayers: usize,
     #[serde(default)]
     pub dedicated_rollups: Vec<u16>,

@@ -1,13 +1,14 @@
 //! Changes of the validators, the storage groups and the governors, as the command line takes and reports them.
 
 use anyhow::{Context, ensure};
+use interlane_launcher::topology::LARGE_STORAGE_GROUP_SIZE;
 use interlane_primitives::{ConsensusParameters, NodeGroup, NodeId, Parameters, Registry, RegistryOperation};
 
 use super::operation::{NodeArgument, Replacement, register_nodes};
 
 #[derive(clap::Subcommand)]
 pub enum MembershipOperation {
-    /// Add a validator. If the validators are a storage group, it joins that too
+    /// Add a validator. If up to six validators are a storage group, it joins that too
     AddValidator {
         /// The new validator
         #[arg(value_name = "KEY[@HOST:PORT]")]
@@ -193,10 +194,11 @@ impl MembershipOperation {
             Self::AddValidator { key, timing } => {
                 let (node, validators) = (draft.register_node(key), registry.get_future_members(NodeGroup::Validators));
                 draft.add_member(NodeGroup::Validators, node, timing)?;
-                let has_all_validators = |&group: &NodeGroup| {
-                    validators.iter().all(|node| registry.get_future_members(group).contains(node))
+                let follows_validators = |&group: &NodeGroup| {
+                    let members = registry.get_future_members(group);
+                    members.len() < LARGE_STORAGE_GROUP_SIZE && validators.iter().all(|node| members.contains(node))
                 };
-                let mut groups = registry.iter_storage_groups().filter(has_all_validators);
+                let mut groups = registry.iter_storage_groups().filter(follows_validators);
                 groups.try_for_each(|group| draft.add_member(group, node, timing))
             }
             Self::RemoveValidator { key, timing } => draft.replace_validator(key.id, None, timing),

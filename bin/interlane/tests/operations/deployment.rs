@@ -26,7 +26,7 @@ struct Deployment {
 }
 
 impl Deployment {
-    async fn start() -> Self {
+    async fn start(has_storage_nodes: bool) -> Self {
         let workspace = Workspace::new().await;
         let mut topology =
             Topology::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/topology.toml").as_ref()).unwrap();
@@ -34,6 +34,7 @@ impl Deployment {
         let mut ports = (workspace.ports.base_port()..).step_by(PORTS_PER_NODE.into());
         for host in &mut topology.hosts {
             (host.address, host.listen_address) = ("localhost".into(), Some("127.0.0.1".into()));
+            host.nodes.retain(|name, _| has_storage_nodes || !name.starts_with("storage"));
             host.nodes.values_mut().for_each(|port| *port = ports.next().unwrap());
         }
         std::fs::write(workspace.get_path("accounts.allocation"), create_devnet_allocation(2).encode()).unwrap();
@@ -182,7 +183,7 @@ async fn replace_keys(deployment: &mut Deployment) {
             registry.chains[1..].iter().all(|chain| chain.verifiers.contains(&keys["verifier-3"]))
         })
         .await;
-    deployment.topology.hosts[2].nodes.retain(|name, _| name == "base-2");
+    deployment.topology.hosts[2].nodes.retain(|name, _| name == "base-2" || name == "storage-2");
     deployment.restart_hosts(&["gamma"]).await;
 }
 
@@ -207,7 +208,7 @@ async fn move_nodes(deployment: &mut Deployment) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn network_changes_and_restarts_under_load() {
-    let mut deployment = Deployment::start().await;
+    let mut deployment = Deployment::start(true).await;
     let load = Load::start(&deployment.read_network());
     add_rollup_and_asset(&deployment).await;
     replace_keys(&mut deployment).await;
@@ -263,7 +264,8 @@ async fn replace_validator(deployment: &mut Deployment, index: usize, signers: &
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_validator_is_replaced_under_load() {
-    let mut deployment = Deployment::start().await;
+    // The validators hold the batches, so each replacement also changes the storage group.
+    let mut deployment = Deployment::start(false).await;
     std::fs::copy(deployment.workspace.get_path("network.json"), deployment.workspace.get_path("first.json")).unwrap();
     let mut key_files =
         Vec::from_iter((0..4).map(|index| format!("{}/keys/base-{index}/node.key", GENESIS_HOSTS[index])));

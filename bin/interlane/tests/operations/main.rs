@@ -11,6 +11,7 @@ mod members;
 mod memory_limits;
 mod monitoring;
 mod program;
+mod quorums;
 mod replicas;
 mod rules;
 mod termination;

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     NodeError, Settings,
     host::LOOPBACK_ADDRESS,
-    topology::{Asset, Chain, FeeSettings, Host, PORTS_PER_NODE, Topology},
+    topology::{Asset, Chain, FeeSettings, Host, LARGE_STORAGE_GROUP_SIZE, PORTS_PER_NODE, Topology},
 };
 
 /// The chain id of a local network's ledger. Rollup `r` has this id plus `r + 1`.
@@ -35,12 +35,14 @@ pub struct LocalSpec {
     pub round_trip_ms: Option<u32>,
     pub zone_count: usize,
     pub validator_count: usize,
-    /// With 0, the validators are the one storage group.
-    pub storage_count: usize,
+    /// With 0, the validators are the one storage group. That is the default for up to seven, and more get one group of seven.
+    pub storage_count: Option<usize>,
     pub sequencer_count: usize,
     pub relayer_count: usize,
     pub operators_per_rollup: usize,
     pub verifiers_per_rollup: usize,
+    /// The default is a majority.
+    pub verifier_threshold: Option<u16>,
     /// The expected relative load of each rollup. Its length is the number of rollups.
     pub rollup_loads: Vec<f64>,
     /// Indexes of the rollups whose operators and verifiers serve no other rollup.
@@ -65,11 +67,12 @@ impl Default for LocalSpec {
             round_trip_ms: None,
             zone_count: 4,
             validator_count: 4,
-            storage_count: 0,
+            storage_count: None,
             sequencer_count: 3,
             relayer_count: 2,
             operators_per_rollup,
             verifiers_per_rollup,
+            verifier_threshold: None,
             rollup_loads: vec![1.0; 3],
             dedicated_rollups: Vec::new(),
             asset_count: 2,
@@ -112,9 +115,11 @@ impl LocalSpec {
     }
 
     fn list_nodes(&self) -> Vec<(String, usize)> {
+        let default_storage_count =
+            if self.validator_count > LARGE_STORAGE_GROUP_SIZE { LARGE_STORAGE_GROUP_SIZE } else { 0 };
         let counts = [
             (Role::Base, self.validator_count),
-            (Role::Storage, self.storage_count),
+            (Role::Storage, self.storage_count.unwrap_or(default_storage_count)),
             (Role::Sequencer, self.sequencer_count),
             (Role::Relayer, self.relayer_count),
         ];
@@ -182,6 +187,7 @@ impl LocalSpec {
             verifier_change_delay: Some(verifier_change_delay),
             operators_per_rollup: self.operators_per_rollup,
             verifiers_per_rollup: self.verifiers_per_rollup,
+            verifier_threshold: self.verifier_threshold,
             fees: self.fees,
             settings: self.settings.clone(),
             assets: (0..self.asset_count)

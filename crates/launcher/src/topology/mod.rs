@@ -2,6 +2,7 @@
 
 mod fees;
 mod placement;
+mod storage;
 mod validation;
 
 use std::{
@@ -15,6 +16,7 @@ use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Para
 use interlane_rpc_types::Role;
 pub use placement::{ChainPlacement, Placement};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
+pub use storage::{LARGE_STORAGE_GROUP_SIZE, get_storage_group_size};
 
 use crate::{NodeError, Settings, files, has_chains};
 
@@ -54,6 +56,12 @@ pub struct Topology {
     pub verifier_threshold: Option<u16>,
     /// At most this many sequencers lead and vote. The others only cut batches.
     pub leader_count: u16,
+    /// Names the sequencers that lead, in place of `leader_count`. The first one leads at the genesis.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub leaders: Vec<String>,
+    /// Names the storage nodes of each group. The default follows from [`get_storage_group_size`].
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub storage_groups: Vec<Vec<String>>,
     pub governors: Vec<NodeId>,
     /// The default is more than two thirds of the governors.
     pub governor_threshold: Option<u16>,
@@ -85,6 +93,8 @@ impl Default for Topology {
             verifiers_per_rollup: 3,
             verifier_threshold: None,
             leader_count: 3,
+            leaders: Vec::new(),
+            storage_groups: Vec::new(),
             governors: Vec::new(),
             governor_threshold: None,
             fault_key: None,
@@ -125,6 +135,11 @@ pub struct Chain {
     /// Names the chain's verifiers, likewise.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub verifiers: Vec<String>,
+    /// Names the sequencers that cut the chain's batches, by preference.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub batchers: Vec<String>,
+    /// The index of the chain's storage group. The default is the least loaded one.
+    pub storage_group: Option<usize>,
     /// Overrides the topology's.
     #[serde(default, skip_serializing_if = "FeeSettings::is_empty")]
     pub fees: FeeSettings,
@@ -275,6 +290,20 @@ impl Topology {
     pub fn get_verifier_threshold(&self, verifier_count: usize) -> usize {
         self.verifier_threshold.map_or(verifier_count / 2 + 1, usize::from)
     }
+}
+
+/// Returns the `candidates` with `names`, which are the value of `field`.
+fn find_nodes<'a>(
+    field: &str,
+    names: &[String],
+    candidates: &[TopologyNode<'a>],
+) -> Result<Vec<TopologyNode<'a>>, NodeError> {
+    let find_node = |name: &String| {
+        candidates.iter().copied().find(|node| node.name == name).ok_or_else(|| {
+            NodeError::Configuration(format!("{field} names {name:?}, which no host has, or which has another role"))
+        })
+    };
+    names.iter().map(find_node).collect()
 }
 
 fn parse_role(node_name: &str) -> Result<Role, NodeError> {

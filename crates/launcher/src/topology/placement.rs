@@ -6,9 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use interlane_rpc_types::Role;
-use interlane_settlement::safety::MIN_GROUP_SIZE;
 
-use super::{Topology, TopologyNode};
+use super::{Topology, TopologyNode, find_nodes};
 use crate::NodeError;
 
 const BATCHERS_PER_ROLLUP: usize = 3;
@@ -78,32 +77,20 @@ impl<'a> Loads<'a> {
     }
 }
 
-/// Removes from `candidates` the `count` nodes that are best spread over members and zones.
-fn take_spread_nodes<'a>(candidates: &mut Vec<TopologyNode<'a>>, count: usize) -> Vec<TopologyNode<'a>> {
-    let mut selected = Vec::new();
-    Loads::default().add_replicas(&mut selected, count, candidates, 0.0);
-    candidates.retain(|node| selected.iter().all(|member| member.name != node.name));
-    selected
-}
-
-fn form_storage_groups(mut nodes: Vec<TopologyNode<'_>>) -> Vec<Vec<TopologyNode<'_>>> {
-    let group_count = (nodes.len() / MIN_GROUP_SIZE).max(1);
-    // Dealing sorted nodes round-robin puts the nodes of one member, and of one zone, into different groups.
-    nodes.sort_by_key(|node| (node.host.member.as_deref(), node.host.zone()));
-    (0..group_count).map(|group| nodes.iter().copied().skip(group).step_by(group_count).collect()).collect()
-}
-
 impl Topology {
     /// Places every rollup, and checks that the result is safe.
     pub fn compute_placement(&self) -> Result<Placement<'_>, NodeError> {
         let nodes = self.list_nodes()?;
         self.validate_structure(&nodes)?;
         let filter_role = |role| Vec::from_iter(nodes.iter().copied().filter(|node| node.role == role));
-        let (validators, storage_nodes) = (filter_role(Role::Base), filter_role(Role::Storage));
-        let storage_groups =
-            if storage_nodes.is_empty() { vec![validators.clone()] } else { form_storage_groups(storage_nodes) };
+        let validators = filter_role(Role::Base);
+        let storage_groups = self.form_storage_groups(filter_role(Role::Storage), &validators)?;
         let mut followers = filter_role(Role::Sequencer);
-        let mut sequencers = take_spread_nodes(&mut followers, self.leader_count.into());
+        let mut sequencers = find_nodes("leaders", &self.leaders, &followers)?;
+        if sequencers.is_empty() {
+            Loads::default().add_replicas(&mut sequencers, self.leader_count.into(), &followers, 0.0);
+        }
+        followers.retain(|node| sequencers.iter().all(|leader| leader.name != node.name));
         let leader_count = sequencers.len();
         sequencers.append(&mut followers);
         let rollups = vec![ChainPlacement::default(); self.rollups.len()];
@@ -139,14 +126,10 @@ impl Topology {
                 (Role::Operator, &rollup.operators, self.operators_per_rollup, &mut chain.operators),
                 (Role::Verifier, &rollup.verifiers, self.verifiers_per_rollup, &mut chain.verifiers),
             ] {
-                let role_nodes = placement.nodes.iter().copied().filter(|node| node.role == role);
-                for name in names {
-                    let node = role_nodes.clone().find(|node| node.name == name);
-                    require!(node.is_some(), "rollup {} names {role} {name:?}, which no host has", rollup.name);
-                    replicas.extend(node);
-                }
+                let mut candidates = Vec::from_iter(placement.nodes.iter().copied().filter(|node| node.role == role));
+                *replicas = find_nodes(&format!("{role}s of rollup {}", rollup.name), names, &candidates)?;
                 if names.is_empty() {
-                    let candidates: Vec<_> = role_nodes.filter(|node| !named_nodes.contains(node.name)).collect();
+                    candidates.retain(|node| !named_nodes.contains(node.name));
                     require!(
                         candidates.len() >= replica_count,
                         "rollup {} needs {replica_count} {role} nodes, but only {} are not reserved for other rollups",
@@ -157,8 +140,21 @@ impl Topology {
                     execution_loads.add_replicas(replicas, replica_count, &candidates, cost * load);
                 }
             }
-            chain.storage_group = (0..group_loads.len()).min_by_key(|&group| group_loads[group].to_bits()).unwrap_or(0);
+            let least_loaded_group = (0..group_loads.len()).min_by_key(|&group| group_loads[group].to_bits());
+            chain.storage_group = rollup.storage_group.or(least_loaded_group).unwrap_or(0);
+            require!(
+                chain.storage_group < group_loads.len(),
+                "storage_group of rollup {} is {}, expected 0 to {}",
+                rollup.name,
+                chain.storage_group,
+                group_loads.len() - 1
+            );
             group_loads[chain.storage_group] += load;
+            let field = format!("batchers of rollup {}", rollup.name);
+            chain.batchers = find_nodes(&field, &rollup.batchers, &placement.sequencers)?;
+            if !chain.batchers.is_empty() {
+                continue;
+            }
             // A batcher needs one certificate for each group that it uploads to, and every certificate enters the log.
             let stride = if batchers.len() >= 2 * group_loads.len() { group_loads.len() } else { 1 };
             let candidates: Vec<_> =

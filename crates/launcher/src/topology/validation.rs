@@ -8,7 +8,7 @@ use interlane_settlement::{
     safety::{MIN_GROUP_SIZE, find_dominant_holder},
 };
 
-use super::{Host, PORTS_PER_NODE, Placement, TOPOLOGY_VERSION, Topology, TopologyNode};
+use super::{Chain, Host, PORTS_PER_NODE, Placement, TOPOLOGY_VERSION, Topology, TopologyNode};
 use crate::NodeError;
 
 /// Nodes that act together.
@@ -29,9 +29,10 @@ impl Topology {
             self.version
         );
         require!(!self.ledger.name.is_empty(), "the topology has no [ledger] with a name");
+        let Chain { operators, verifiers, batchers, storage_group, .. } = &self.ledger;
         require!(
-            self.ledger.operators.is_empty() && self.ledger.verifiers.is_empty(),
-            "the ledger cannot name operators or verifiers: the base nodes run it"
+            operators.is_empty() && verifiers.is_empty() && batchers.is_empty() && storage_group.is_none(),
+            "the ledger cannot name operators or verifiers, batchers or a storage_group: the base nodes run it"
         );
         for rollup in &self.rollups {
             let load = rollup.load.unwrap_or(1.0);
@@ -109,7 +110,8 @@ impl Topology {
             return Ok(());
         }
         require!(self.fault_key.is_none(), "fault_key lets its holder stall finality, so it needs test_network = true");
-        for (description, nodes) in [("base", &placement.validators), ("storage", &placement.storage_groups[0])] {
+        let storage_groups = placement.storage_groups.iter().map(|nodes| ("storage", nodes));
+        for (description, nodes) in std::iter::once(("base", &placement.validators)).chain(storage_groups) {
             require!(
                 nodes.len() >= MIN_GROUP_SIZE,
                 "{} {description} nodes tolerate no fault, expected at least {MIN_GROUP_SIZE}",

@@ -71,7 +71,14 @@ fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
         (|topology| topology.hosts[1].address = "beta:8500".into(), "without a port"),
         (|topology| topology.hosts[1].address = "ALPHA.example.org".into(), "overlap"),
         (|topology| topology.hosts[1].nodes.retain(|name, _| name != "base-1"), "3 base nodes tolerate no fault"),
-        (|topology| topology.hosts[1].nodes.extend([("storage-0".into(), 9000)]), "1 storage nodes tolerate no fault"),
+        (|topology| topology.hosts[1].nodes.retain(|name, _| name != "storage-1"), "3 storage nodes tolerate no fault"),
+        (|topology| topology.storage_groups = vec![vec!["storage-0".into()]], "1 storage nodes tolerate no fault"),
+        (|topology| topology.storage_groups = vec![vec!["base-0".into()]], "which has another role"),
+        (|topology| topology.storage_groups = vec![vec!["storage-0".into()]; 2], "names \"storage-0\" twice"),
+        (|topology| topology.leaders = vec!["sequencer-9".into()], "leaders names \"sequencer-9\""),
+        (|topology| topology.leaders = vec!["sequencer-0".into(); 2], "appears twice"),
+        (|topology| topology.rollups[1].storage_group = Some(1), "storage_group of rollup market is 1"),
+        (|topology| topology.rollups[1].batchers = vec!["base-0".into()], "batchers of rollup market names"),
         (|topology| topology.hosts[1].nodes.extend([("base-0".into(), 9000)]), "on both alpha and beta"),
         (|topology| topology.hosts[1].nodes.extend([("relayer-9".into(), 8502)]), "overlap"),
         (|topology| topology.hosts[1].nodes.extend([("relayer-9".into(), 65_535)]), "expected 1 to 65533"),
@@ -150,6 +157,61 @@ fn placement_balances_skewed_load_and_spreads_replicas_over_zones() {
         assert!(loads.values().all(|load| *load < 1.05 * mean), "{role} loads {loads:?} exceed their mean {mean}");
     }
     assert!(topology.describe_zone_risks(&placement)[0].starts_with("without zone region-0, the base validators"));
+}
+
+/// Returns a topology of `member_count` members in five zones. Each has a validator, and the first `storage_count` a storage node.
+fn create_consortium(member_count: usize, storage_count: usize) -> Topology {
+    let create_host = |index: usize| {
+        let roles =
+            [("base", member_count), ("storage", storage_count), ("sequencer", 3), ("verifier", 3), ("operator", 1)];
+        let nodes = (0..).zip(roles).filter(|(_, (_, count))| index < *count);
+        Host {
+            name: format!("host-{index}"),
+            address: format!("host-{index}.example.org"),
+            member: Some(format!("member-{index}")),
+            zone: Some(format!("region-{}", index % 5)),
+            nodes: nodes.map(|(offset, (role, _))| (format!("{role}-{index}"), 8500 + 10 * offset)).collect(),
+            ..Host::default()
+        }
+    };
+    Topology { hosts: (0..member_count).map(create_host).collect(), ..read_example() }
+}
+
+#[test]
+fn storage_groups_stay_small_and_have_their_own_keys_for_any_member_count() {
+    for member_count in 4..=100 {
+        let topology = create_consortium(member_count, member_count);
+        let placement = topology.compute_placement().unwrap();
+        let expected = if [11, 12, 13].contains(&member_count) { 5..=7 } else { member_count.min(7)..=10 };
+        for group in &placement.storage_groups {
+            assert!(expected.contains(&group.len()), "{member_count} members have a group of {}", group.len());
+            assert!(group.iter().all(|node| node.role == Role::Storage));
+        }
+        assert_eq!(placement.storage_groups.concat().len(), member_count);
+    }
+    let topology = create_consortium(40, 35);
+    assert_eq!(topology.describe_zone_risks(&topology.compute_placement().unwrap()), [""; 0]);
+    assert_eq!(create_consortium(7, 0).compute_placement().unwrap().storage_groups[0].len(), 7);
+    assert_error(create_consortium(8, 0).compute_placement(), "every batch would go to all 8 validators");
+    let local_topology = LocalSpec { validator_count: 40, ..LocalSpec::default() }.create_topology().unwrap();
+    let groups = local_topology.compute_placement().unwrap().storage_groups;
+    assert_eq!(Vec::from_iter(groups.concat().iter().map(|node| node.role)), [Role::Storage; 7]);
+}
+
+#[test]
+fn named_leaders_storage_groups_and_batchers_reach_the_genesis() {
+    let mut topology = create_consortium(8, 8);
+    let list_names = |role, indexes: &[usize]| Vec::from_iter(indexes.iter().map(|index| format!("{role}-{index}")));
+    topology.leaders = list_names("sequencer", &[2, 0]);
+    topology.storage_groups = vec![list_names("storage", &[7, 0, 1, 2]), list_names("storage", &[3, 4, 5, 6])];
+    (topology.rollups[0].batchers, topology.rollups[0].storage_group) = (list_names("sequencer", &[1, 2]), Some(1));
+    let public_keys = derive_public_keys(&topology);
+    let registry = assemble(&topology, &public_keys).unwrap().genesis.registry;
+    let list_keys = |names: &Vec<String>| Vec::from_iter(names.iter().map(|name| public_keys[name]));
+    assert_eq!(registry.leaders(), list_keys(&topology.leaders));
+    assert_eq!(registry.storage_groups, Vec::from_iter(topology.storage_groups.iter().map(list_keys)));
+    assert_eq!(Vec::from_iter(registry.iter_batchers(&registry.chains[1])), list_keys(&topology.rollups[0].batchers));
+    assert_eq!([1, 2, 3].map(|index| registry.chains[index].storage_group), [1, 0, 0]);
 }
 
 #[test]
