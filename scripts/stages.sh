@@ -4,6 +4,8 @@
 core_count=$(nproc)
 stage_pids=()
 failed_stage_count=0
+failure_summary=$(mktemp)
+trap 'rm "$failure_summary"' EXIT
 
 # Usage: run_stage NAME COMMAND...
 run_stage() {
@@ -13,6 +15,7 @@ run_stage() {
   "${@:2}" >"$log" 2>&1 </dev/null || result=FAILED
   echo "== $1: $result in $((SECONDS - start)) s" >>"$log"
   flock "${BASH_SOURCE[0]}" cat "$log"
+  [ $result = passed ] || tail -n 60 "$log" >>"$failure_summary"
   rm "$log"
   [ $result = passed ]
 }
@@ -27,12 +30,13 @@ start_stage() {
   fi
 }
 
-# Waits for the started stages, and fails if one of them has failed.
+# Waits for the started stages, and fails if one of them has failed. It repeats the end of such a stage's output.
 wait_for_stages() {
   for pid in "${stage_pids[@]}"; do
     wait "$pid" || ((++failed_stage_count))
   done
   stage_pids=()
+  cat "$failure_summary"
   echo "== $failed_stage_count stages failed, after $SECONDS s"
   ((failed_stage_count == 0))
 }

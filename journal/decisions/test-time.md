@@ -48,3 +48,14 @@ deadline that passes before `eth_fillTransaction` is answered, so that the walle
 
 The four wallet tests then passed 23 of 24 runs at a load average of 200 to 280. In the other, higher-priority work left the nodes
 0.5 of the 3 cores that they need, and a request timed out.
+
+## Two tests that passed three runs and failed the fourth
+
+Neither was a defect of the product. Each was reproduced before it was changed.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| A lying endpoint cannot forge a balance | 6 of 60, on idle cores | It forged the balance 10 by replacing the first 31 zero bytes and `0a` in the proof. Other fields can match first, and the client then refused the proof as malformed, not for its root | It decodes the proof and sets the leaf. It now accepts only the error about the state root. 80 of 80 pass |
+| Payments after pruning | 2 of 9, on a busy machine | It fills a segment with one block of 34 MB of logs, and polled one operator for the nonce. An operator that is slower than the verifiers answers -32002 until it has executed the block, as documented | It repeats a request that gets -32002 |
+
+The output of a failed stage had scrolled away behind 1,100 lines of passes, so the script now repeats its end last.

@@ -9,11 +9,13 @@ import {
   encodeFunctionData,
   keccak256,
   publicActions,
+  toHex,
   zeroAddress,
   type Hash,
+  type Hex,
 } from "viem";
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
-import { decodeProof, deliveryProofCoder } from "../src/encoding.js";
+import { balanceProofCoder, decodeProof, deliveryProofCoder } from "../src/encoding.js";
 import {
   createTransport,
   gatewayAbi,
@@ -118,17 +120,18 @@ test("a lying endpoint cannot forge, swap, replay or withhold an answer", async 
   assert.match((await interlane.describeMessage(reverted.message))?.revertReason ?? "", /RecipientHasNoCode/);
 
   const forward = (method: string, params: unknown[]) => getResult(destination.rpcUrls[0], method, ...params);
+  // Other nodes may have proved the outcome, and the lies are made from this one's answers.
+  await new InterlaneClient(replaceUrls(destination, [destination.rpcUrls[0]])).waitForOutcome(executed.message);
   const readBalance = (client: InterlaneClient) =>
     client.getBalance({ chain: destination.name, address: executed.recipient });
   const readOutcome = (client: InterlaneClient) => client.getOutcome(reverted.message);
-  const raiseBalance = (proof: string) => proof.replace(`${"00".repeat(31)}0a`, `${"00".repeat(31)}ff`);
+  const raiseBalance = (encoding: Hex) => {
+    const proof = decodeProof(balanceProofCoder, encoding);
+    proof.stateProof.leaf!.value = toHex(255, { size: 32 });
+    return bytesToHex(balanceProofCoder.encode(proof));
+  };
   const lies: [typeof forward, (client: InterlaneClient) => Promise<unknown>, RegExp, unknown][] = [
-    [
-      async (method, params) => raiseBalance(await forward(method, params)),
-      readBalance,
-      /wrong (state|index tree) root/,
-      10n,
-    ],
+    [async (method, params) => raiseBalance(await forward(method, params)), readBalance, /wrong state root/, 10n],
     [(method, [, asset]) => forward(method, [account.address, asset]), readBalance, /wrong state root/, 10n],
     [(method, params) => getResult(source.rpcUrls[0], method, ...params), readBalance, /wrong chain/, 10n],
     [async () => "0x00", readOutcome, /malformed proof/, "returned"],

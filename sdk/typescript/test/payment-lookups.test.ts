@@ -263,16 +263,21 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
   const lastBlock = await wallet.getBlockNumber();
 
   const filler = privateKeyToAccount(network.accounts[4].privateKey);
+  // A node is not ready while it executes a block that the verifiers have finalized, and these blocks are slow.
+  const postWhenReady = (requests: object[]) =>
+    waitUntil("readiness", async () => {
+      const answers: any[] = await postJson(source.rpcUrls[0], requests);
+      return answers.every(({ error }) => error?.code !== -32002) ? answers : null;
+    });
+  const fetchNonce = async () =>
+    Number((await postWhenReady([createRequest("eth_getTransactionCount", [filler.address, "latest"])]))[0].result);
   const executeCalls = async (call: object, count: number) => {
-    const firstNonce = await wallet.getTransactionCount(filler);
+    const firstNonce = await fetchNonce();
     const fields = { chainId: source.chainId, gas: 200_000n, maxFeePerGas: 10n ** 9n, ...call };
     const signCall = (_: unknown, index: number) => filler.signTransaction({ ...fields, nonce: firstNonce + index });
     const transactions = await Promise.all(Array.from({ length: count }, signCall));
-    await postJson(
-      source.rpcUrls[0],
-      transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id)),
-    );
-    await waitUntil("the calls", async () => (await wallet.getTransactionCount(filler)) === firstNonce + count);
+    await postWhenReady(transactions.map((raw, id) => createRequest("eth_sendRawTransaction", [raw], id)));
+    await waitUntil("the calls", async () => (await fetchNonce()) === firstNonce + count);
   };
   await executeCalls({ data: LARGE_LOG_CODE, gas: 16_000_000n }, LARGE_LOG_COUNT);
   await executeCalls(send, QUEUE_GROUP_SIZE);
