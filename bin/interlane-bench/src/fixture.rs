@@ -5,7 +5,9 @@ use interlane_primitives::{AssetIndex, ChainGenesis, ChainIndex, Hash, NodeKey, 
 use interlane_rpc_types::NetworkFile;
 
 use crate::cluster::genesis::derive_spec;
-use crate::record::{DeliveryOutcome, DeliveryRecord, MessageRecord, OperationRecord, Receipt};
+use crate::record::{
+    DeliveryOutcome, DeliveryRecord, MessageRecord, OperationRecord, Receipt, RecordChunk, RecordFile,
+};
 use crate::schedule::{Operation, OperationKind, Recipient};
 use crate::workload::{Overrides, Workload};
 
@@ -44,6 +46,15 @@ pub fn create_payment(time_ms: i64) -> OperationRecord {
         deadline_ms: 1000,
     };
     OperationRecord::new(operation, hash_value("transaction", &time_ms))
+}
+
+/// Returns a record with one chunk for each of `operations`.
+pub fn create_record(operations: &[OperationRecord]) -> RecordFile {
+    let record = RecordFile::default();
+    for entry in operations {
+        record.append_chunk(&RecordChunk { operations: vec![entry.clone()], ..RecordChunk::default() }).unwrap();
+    }
+    record
 }
 
 /// Gives `entry` a receipt for 7 gas, and one message per outcome after `latency_ms`. A return takes 500 ms more.

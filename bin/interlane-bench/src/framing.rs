@@ -5,9 +5,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::codec;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
-const FORMAT_VERSION: u8 = 1;
-/// A record takes about 120 bytes per operation.
-const MAX_VALUE_BYTES: u64 = 32 << 30;
+const FORMAT_VERSION: u8 = 2;
+const MAX_VALUE_BYTES: u64 = 4 << 30;
 
 /// A stream of values.
 pub struct Framed<S>(pub S);

@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use interlane_follower::LightClient;
 use interlane_primitives::{ChainIndex, Hashable};
 use interlane_rpc_types::{InterlaneApiClient, NetworkFile};
+use itertools::izip;
 use tokio::sync::watch;
 
 use crate::clock::{RunClock, read_unix_time_ms};
@@ -16,10 +17,12 @@ use crate::links::Links;
 use crate::load::endpoints::{ChainEndpoints, connect_websocket};
 use crate::load::history::HistoryPlan;
 use crate::load::read_replicas::group_replica_urls;
+use crate::load::signed_schedule::{MAX_PRESIGNED_COUNT, SignedSchedule};
 use crate::load::wallet::WalletProcesses;
 use crate::load::zone::{ClientZone, Route};
-use crate::record::ClientRecord;
-use crate::signing::{SignedSchedule, Signer};
+use crate::record::{ClientTotals, RecordFile};
+use crate::schedule::SenderSet;
+use crate::signing::Signer;
 use crate::wallets::Wallets;
 use crate::workload::{Protocol, Workload};
 
@@ -34,6 +37,8 @@ pub struct Scenario<'a> {
     pub chains: Vec<Arc<ChainEndpoints>>,
     pub history: HistoryPlan,
     pub zones: Vec<ClientZone>,
+    pub record: RecordFile,
+    wallets: &'a Arc<Wallets>,
 }
 
 impl<'a> Scenario<'a> {
@@ -42,7 +47,7 @@ impl<'a> Scenario<'a> {
     pub fn new(
         workload: &'a Workload,
         network: &'a NetworkFile,
-        wallets: &'a Wallets,
+        wallets: &'a Arc<Wallets>,
         replica_urls: &[String],
         links: Option<&Links>,
     ) -> Result<Self> {
@@ -81,6 +86,8 @@ impl<'a> Scenario<'a> {
             chains: ClientZone::new(0, network, Route::for_direct_url).chains,
             history: HistoryPlan::generate(workload)?,
             zones: (0..zone_count).map(create_zone).collect::<Result<_>>()?,
+            record: RecordFile::default(),
+            wallets,
         })
     }
 
@@ -98,10 +105,21 @@ impl<'a> Scenario<'a> {
         Ok(())
     }
 
+    /// Returns each zone's schedule of `senders`.
+    pub fn sign_schedules(&self, senders: &SenderSet) -> Result<Vec<SignedSchedule>> {
+        eprintln!("signing the operations");
+        let zones = (0..self.zones.len()).map(|index| senders.select_zone(index, self.zones.len()));
+        zones
+            .map(|senders| {
+                SignedSchedule::sign_local_operations(self.workload, senders, &self.signer, MAX_PRESIGNED_COUNT)
+            })
+            .collect()
+    }
+
     /// Returns how long before the warm-up [`Self::apply_load`] must be called.
-    pub fn estimate_lead_time(&self, schedule: &mut SignedSchedule) -> Duration {
-        let indexing_time = Duration::from_nanos(400 * schedule.operations.len() as u64);
-        schedule.estimate_message_signing_time(&self.signer) * 2 + indexing_time + Duration::from_secs(1)
+    pub fn estimate_lead_time(&self, schedules: &mut [SignedSchedule]) -> Duration {
+        let signing_times = schedules.iter_mut().map(|schedule| schedule.estimate_message_signing_time(&self.signer));
+        signing_times.sum::<Duration>() * 2 + Duration::from_secs(1)
     }
 
     /// Returns the Unix time at which a warm-up ends that starts after `lead_time`.
@@ -109,25 +127,28 @@ impl<'a> Scenario<'a> {
         read_unix_time_ms() + (lead_time + Duration::from_secs_f64(self.workload.warmup_s)).as_millis() as u64
     }
 
-    /// Sends `schedule`, and the history's queries if `has_history_queries`, and waits for the outcomes.
+    /// Sends `schedules`, and the history's queries if `has_history_queries`, and records the outcomes.
     pub async fn apply_load(
         &self,
-        mut schedule: SignedSchedule,
+        mut schedules: Vec<SignedSchedule>,
         clock: RunClock,
         has_history_queries: bool,
-    ) -> Result<ClientRecord> {
-        schedule.sign_messages(&self.signer, clock.origin_unix_ms);
+    ) -> Result<ClientTotals> {
+        let start_queue = |schedule: &mut SignedSchedule| {
+            schedule.start_queue(self.workload, &self.signer, self.wallets, clock.origin_unix_ms)
+        };
+        let queues = Vec::from_iter(schedules.iter_mut().map(start_queue));
         let history = if has_history_queries { self.history.clone() } else { HistoryPlan::default() };
         let light_client = LightClient::new(&self.signer.network.genesis)?;
         let queries =
             tokio::spawn(history.run_queries(self.workload.clone(), self.zones[0].chains.clone(), light_client, clock));
-        let parts = self.zones.iter().zip(schedule.split_by_zone(self.zones.len()));
-        let records = try_join_all(parts.map(|(zone, schedule)| crate::load::apply_load(self, zone, schedule, clock)));
-        let mut records = records.await?.into_iter();
-        let mut record = records.next().unwrap_or_default();
-        records.for_each(|other| record.merge(other));
-        record.merge(queries.await?);
-        Ok(record)
+        let loads = izip!(&self.zones, &schedules, queues)
+            .map(|(zone, schedule, queue)| crate::load::apply_load(self, zone, schedule, queue, clock));
+        let zone_totals = try_join_all(loads).await?;
+        let (queries, mut totals) = queries.await?;
+        self.record.append_chunk(&queries)?;
+        zone_totals.into_iter().for_each(|other| totals.merge(other));
+        Ok(totals)
     }
 }
 

@@ -1,7 +1,5 @@
 //! Turns operations into signed Ethereum transactions.
 
-use std::time::{Duration, Instant};
-
 use alloy_primitives::{Bytes, U256, address, keccak256};
 use alloy_sol_types::SolCall;
 use interlane_execution::abi::{IERC20, IGateway};
@@ -9,11 +7,9 @@ use interlane_execution::gas::{MAX_TRANSACTION_GAS, TOKEN_WRITE_GAS, compute_pre
 use interlane_execution::{UnsignedTransaction, Wallet};
 use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash, Message};
 use interlane_rpc_types::NetworkFile;
-use rayon::prelude::*;
 
 use crate::contract::Payload;
-use crate::record::OperationRecord;
-use crate::schedule::{ExtraSubmission, InvalidKind, Operation, OperationKind, Recipient, Schedule};
+use crate::schedule::{InvalidKind, Operation, OperationKind, Recipient};
 use crate::swaps::Swap;
 use crate::swaps::market::{SWAP_GAS_LIMIT, encode_cross_swap, encode_local_swap};
 use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets, derive_secret_key};
@@ -26,6 +22,7 @@ const TRANSFER_GAS: u64 = 21_000;
 const UNKNOWN_CHAIN_ID: ChainId = ChainId(0xffff_fffe);
 
 /// An encoded transaction and its hash.
+#[derive(Default)]
 pub struct SignedTransaction {
     pub bytes: Bytes,
     pub hash: Hash,
@@ -197,74 +194,4 @@ fn build_transfer(recipient: Address, value: U256) -> UnsignedTransaction {
 pub fn build_call(to: Address, value: U256, input: Vec<u8>, execution_gas: u64) -> UnsignedTransaction {
     let gas_limit = compute_precompile_gas_limit(input.len(), execution_gas).min(MAX_TRANSACTION_GAS);
     UnsignedTransaction { gas_limit, input: input.into(), ..build_transfer(to, value) }
-}
-
-/// A schedule with its transactions, which are signed before the run so that signing takes no CPU from the nodes.
-#[derive(Default)]
-pub struct SignedSchedule {
-    pub operations: Vec<OperationRecord>,
-    /// By operation index.
-    pub transactions: Vec<Bytes>,
-    pub extras: Vec<ExtraSubmission>,
-}
-
-impl SignedSchedule {
-    /// Signs the local operations. The others carry a deadline, so they wait until the start time is chosen.
-    pub fn sign_local_operations(schedule: Schedule, signer: &Signer) -> Self {
-        let operations: Vec<_> =
-            schedule.operations.into_iter().map(|operation| OperationRecord::new(operation, Hash::ZERO)).collect();
-        let mut signed =
-            Self { transactions: vec![Bytes::new(); operations.len()], operations, extras: schedule.extras };
-        signed.sign_selected(signer, 0, |_, operation| operation.kind.is_local());
-        signed
-    }
-
-    /// Estimates the time that [`Self::sign_messages`] takes, from a sample.
-    pub fn estimate_message_signing_time(&mut self, signer: &Signer) -> Duration {
-        const SAMPLE_STRIDE: u32 = 4;
-        let start = Instant::now();
-        self.sign_selected(signer, 0, |index, operation| {
-            !operation.kind.is_local() && index % SAMPLE_STRIDE as usize == 0
-        });
-        start.elapsed() * SAMPLE_STRIDE
-    }
-
-    /// Signs the operations that have a deadline, for a warm-up that ends at `origin_unix_ms`.
-    pub fn sign_messages(&mut self, signer: &Signer, origin_unix_ms: u64) {
-        self.sign_selected(signer, origin_unix_ms, |_, operation| !operation.kind.is_local());
-    }
-
-    /// Returns the operations of each of `zone_count` zones. Wallet `i` of a chain is in zone `i mod zone_count`.
-    pub fn split_by_zone(self, zone_count: usize) -> Vec<Self> {
-        if zone_count == 1 {
-            return vec![self];
-        }
-        let mut parts = Vec::from_iter((0..zone_count).map(|_| Self::default()));
-        let move_operation = |(entry, transaction): (OperationRecord, Bytes)| {
-            let zone = entry.operation.sender_index as usize % zone_count;
-            parts[zone].operations.push(entry);
-            parts[zone].transactions.push(transaction);
-            (zone, parts[zone].operations.len() - 1)
-        };
-        let locations = Vec::from_iter(self.operations.into_iter().zip(self.transactions).map(move_operation));
-        for extra in self.extras {
-            let (zone, operation_index) = locations[extra.operation_index];
-            parts[zone].extras.push(ExtraSubmission { operation_index, ..extra });
-        }
-        parts
-    }
-
-    fn sign_selected(
-        &mut self,
-        signer: &Signer,
-        origin_unix_ms: u64,
-        is_selected: impl Fn(usize, &Operation) -> bool + Sync,
-    ) {
-        self.operations.par_iter_mut().zip(&mut self.transactions).enumerate().for_each(|(index, (entry, bytes))| {
-            if is_selected(index, &entry.operation) {
-                SignedTransaction { bytes: *bytes, hash: entry.transaction_hash } =
-                    signer.sign_operation(&entry.operation, origin_unix_ms);
-            }
-        });
-    }
 }

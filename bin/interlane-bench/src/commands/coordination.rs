@@ -9,6 +9,7 @@ use interlane_primitives::Hash;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::framing::Framed;
+use crate::record::{ClientTotals, RecordChunk, RecordFile};
 
 /// Covers the slowest client's start and signing.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(900);
@@ -40,6 +41,23 @@ impl Connection {
             }
             tokio::time::sleep(CONNECT_INTERVAL).await;
         }
+    }
+
+    /// Sends the chunks of `record`, and then `totals`.
+    pub async fn send_record(&mut self, record: &RecordFile, totals: &ClientTotals) -> Result<()> {
+        for chunk in record.iter_chunks() {
+            self.send_value(&Some(chunk?)).await?;
+        }
+        self.send_value(&None::<RecordChunk>).await?;
+        self.send_value(totals).await
+    }
+
+    /// Adds the other client's chunks to `record`, and returns its totals.
+    pub async fn receive_record(&mut self, record: &RecordFile) -> Result<ClientTotals> {
+        while let Some(chunk) = self.receive_value().await? {
+            record.append_chunk(&chunk)?;
+        }
+        self.receive_value().await
     }
 }
 

@@ -1,6 +1,7 @@
 //! `load`: drives a network that is already running, from one or more client machines.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
@@ -15,13 +16,11 @@ use super::coordination::{ClientHello, Connection, accept_clients};
 use super::{ReplicaArguments, WorkloadArguments, prepare_report_path};
 use crate::clock::RunClock;
 use crate::faults::{BaseObserver, FaultReport};
-use crate::report::{Measurements, Report, summarize_latencies};
+use crate::report::{Measurements, OperationTotals, Report};
 use crate::scenario::{Scenario, wait_for_endpoint};
-use crate::schedule::Schedule;
-use crate::signing::SignedSchedule;
+use crate::schedule::SenderSet;
 use crate::verification;
 use crate::wallets::Wallets;
-use crate::workload::Workload;
 
 /// How far the clocks of two machines may differ.
 const MAX_CLOCK_ERROR_MS: u64 = 100;
@@ -39,7 +38,7 @@ pub struct Arguments {
     /// Where client 0 writes the JSON report of all clients.
     #[arg(long, value_name = "FILE")]
     report: PathBuf,
-    /// The number of client machines. Each sends the operations of some source chains.
+    /// The number of client machines. They divide the wallets among them.
     #[arg(long, value_name = "COUNT", default_value_t = 1, requires = "coordinator")]
     client_count: usize,
     /// Which client this is.
@@ -67,28 +66,27 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     // Listening before any step that can fail lets the other clients see the failure as a closed connection.
     let listener = OptionFuture::from((client_index == 0 && client_count > 1).then(|| TcpListener::bind(address)));
     let listener = listener.await.transpose().with_context(|| format!("cannot listen on --coordinator {address}"))?;
-    let owners = assign_chains(&workload, client_count);
-    let (schedule, wallets) = rayon::join(
-        || Schedule::generate(&workload, |chain| owners[usize::from(chain.0)] == client_index),
-        || Wallets::derive(&workload),
+    let (senders, wallets) = rayon::join(
+        || SenderSet::for_client(&workload, client_index, client_count),
+        || Arc::new(Wallets::derive(&workload)),
     );
     let scenario = Scenario::new(&workload, &network, &wallets, &arguments.replicas.urls, None)?;
-    let mut schedule = SignedSchedule::sign_local_operations(schedule?, &scenario.signer);
-    eprintln!("signed {} operations", schedule.operations.len());
+    let mut schedules = scenario.sign_schedules(&senders?)?;
     let hello = ClientHello {
         run_hash: hash_value(
             "bench-run",
             &(format!("{workload:?}"), network.genesis.compute_network_id(), client_count),
         ),
         client_index,
-        lead_time_ms: scenario.estimate_lead_time(&mut schedule).as_millis() as u64,
+        lead_time_ms: scenario.estimate_lead_time(&mut schedules).as_millis() as u64,
     };
 
     if client_index > 0 {
         let mut coordinator = Connection::connect(address).await?;
         coordinator.send_value(&hello).await?;
         let clock = RunClock::new(coordinator.receive_value().await?);
-        coordinator.send_value(&scenario.apply_load(schedule, clock, false).await?).await?;
+        let totals = scenario.apply_load(schedules, clock, false).await?;
+        coordinator.send_record(&scenario.record, &totals).await?;
         return Ok(true);
     }
 
@@ -104,10 +102,14 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     }
     let setup_s = setup_start.elapsed().as_secs_f64();
     eprintln!("ready after {setup_s:.1} s; time 0 is Unix time {origin_unix_ms} ms");
-    let mut record = scenario.apply_load(schedule, RunClock::new(origin_unix_ms), true).await?;
-    let records = try_join_all(clients.iter_mut().map(Connection::receive_value)).await;
-    records.context("cannot receive the record of another client")?.into_iter().for_each(|other| record.merge(other));
-    if let Some(latency) = summarize_latencies(&workload, &record.operations).get("cross") {
+    let mut totals = scenario.apply_load(schedules, RunClock::new(origin_unix_ms), true).await?;
+    let others = try_join_all(clients.iter_mut().map(|client| client.receive_record(&scenario.record))).await;
+    others.context("cannot receive the record of another client")?.into_iter().for_each(|other| totals.merge(other));
+    let mut operations = OperationTotals::default();
+    for chunk in scenario.record.iter_chunks() {
+        operations.add_operations(&workload, &chunk?.operations);
+    }
+    if let Some(latency) = operations.summarize_latencies().get("cross") {
         eprintln!("all clients, before the checks: cross-rollup p50 {} ms, p99 {} ms", latency.p50, latency.p99);
     }
 
@@ -120,26 +122,13 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     skipped_fields.extend(workload.network.has_delay().then_some("network.rtt_ms"));
     skipped_fields.extend(workload.hardware.state_memory_mib.map(|_| "hardware.state_memory_mib"));
     skipped_fields.extend((workload.hardware.state_page_cache == Some(false)).then_some("hardware.state_page_cache"));
+    let record = scenario.record.clone();
     let mut measurements =
-        Measurements { origin_unix_ms, record, faults, skipped_fields, setup_s, ..Measurements::default() };
-    verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, !arguments.skip_audit).await;
-    let report = Report::build(&workload, &arguments.workload.overrides, measurements);
+        Measurements { origin_unix_ms, record, totals, faults, skipped_fields, setup_s, ..Measurements::default() };
+    verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, !arguments.skip_audit).await?;
+    let report = Report::build(&workload, &arguments.workload.overrides, measurements)?;
     report.publish(&arguments.report)?;
     Ok(report.passed)
-}
-
-/// Returns the client of each chain. The busiest rollup is placed first, each on the least loaded client.
-fn assign_chains(workload: &Workload, client_count: usize) -> Vec<usize> {
-    let mut rollups: Vec<_> = (1..).zip(workload.rollups.list_shares()).collect();
-    rollups.sort_by(|left, right| right.1.total_cmp(&left.1));
-    let mut loads = vec![0.0_f64; client_count];
-    let mut owners = vec![0; rollups.len() + 1];
-    for (chain_index, share) in rollups {
-        let owner = (0..client_count).min_by(|&left, &right| loads[left].total_cmp(&loads[right])).unwrap_or(0);
-        loads[owner] += share;
-        owners[chain_index] = owner;
-    }
-    owners
 }
 
 /// Waits for as many of `urls` as the genesis gives the chain nodes. The others can belong to nodes that join later.

@@ -27,7 +27,7 @@ pub struct RoundTrip {
 impl RoundTrip {
     /// Summarizes `samples_ms` of the link between `zones`.
     pub fn new(zones: [usize; 2], LinkDelay { rtt_ms, jitter_ms }: LinkDelay, samples_ms: Vec<f64>) -> Self {
-        Self { zones, rtt_ms, jitter_ms, achieved_ms: LatencySummary::compute(samples_ms) }
+        Self { zones, rtt_ms, jitter_ms, achieved_ms: LatencySummary::compute(&samples_ms.into_iter().collect()) }
     }
 
     /// Returns whether the median is the stated round trip, or exceeds it by no more than jitter and timers explain.

@@ -22,8 +22,8 @@ use tokio::task::JoinSet;
 use super::endpoints::ChainEndpoints;
 use crate::clock::{RunClock, to_microseconds};
 use crate::contract::{get_contract_address, sendPaymentsCall};
-use crate::record::ClientRecord;
-use crate::schedule::arrival::generate_arrivals;
+use crate::record::{ClientTotals, RecordChunk};
+use crate::schedule::arrival::iter_arrivals;
 use crate::schedule::derive_generator;
 use crate::schedule::sampler::RouteSampler;
 use crate::signing::{Signer, build_call};
@@ -90,17 +90,16 @@ impl HistoryPlan {
         chains: Vec<Arc<ChainEndpoints>>,
         light_client: LightClient,
         clock: RunClock,
-    ) -> ClientRecord {
-        let mut record = ClientRecord::default();
+    ) -> (RecordChunk, ClientTotals) {
+        let (mut record, mut totals) = (RecordChunk::default(), ClientTotals::default());
         let (Some(history), Ok(route_indexes)) = (&workload.history, WeightedIndex::new(self.0.values())) else {
-            return record;
+            return (record, totals);
         };
         let routes = Vec::from_iter(self.0);
         let generator = &mut derive_generator(workload.seed, "history", "queries");
         let rate = history.proof_queries_per_s + history.replays_per_s;
-        let mut times_s = Vec::new();
         let arrival = Arrival::Poisson { rate_tps: vec![[0.0, rate], [workload.duration_s, rate]] };
-        generate_arrivals(&arrival, workload.duration_s, generator, |time_s| times_s.push(time_s));
+        let times_s = iter_arrivals(&arrival, workload.duration_s, generator);
 
         // These are other clients than the senders, so they do not wait behind the senders' batches.
         let chains = Vec::from_iter(
@@ -131,8 +130,8 @@ impl HistoryPlan {
             }
         }
         record.proof_queries = queries.join_all().await;
-        replays.join_all().await.into_iter().for_each(|counter_name| record.counters.add(counter_name, 1));
-        record
+        replays.join_all().await.into_iter().for_each(|counter_name| totals.counters.add(counter_name, 1));
+        (record, totals)
     }
 }
 

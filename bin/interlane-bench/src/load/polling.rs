@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainIndex, Hash};
 use serde::Deserialize;
 
-use crate::record::{ClientRecord, DeliveryOutcome, DeliveryRecord, FinalityClaim, Invariant, OperationRecord};
+use crate::record::{DeliveryOutcome, DeliveryRecord, FinalityClaim, Invariant, OperationRecord, Violations};
 
 /// One status query: of the operation's message at `hop_index`, or else of its transaction.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -105,8 +105,9 @@ impl Observation {
     }
 }
 
-/// For each operation, the distinct responses that reported a result.
-pub struct PollLog(Vec<Vec<Observation>>);
+/// The distinct responses that reported a result of one operation.
+#[derive(Default)]
+pub struct PollLog(Vec<Observation>);
 
 fn iter_result_times(entry: &mut OperationRecord) -> impl Iterator<Item = &mut i64> {
     let message_times = entry.messages.iter_mut().flat_map(|message| {
@@ -116,14 +117,9 @@ fn iter_result_times(entry: &mut OperationRecord) -> impl Iterator<Item = &mut i
 }
 
 impl PollLog {
-    /// Returns a log without responses.
-    pub fn new(operation_count: usize) -> Self {
-        Self(vec![Vec::new(); operation_count])
-    }
-
-    /// Records that a node gave `response` to `poll` at `time_us`.
-    pub fn add_response(&mut self, Poll { operation_index, hop_index }: Poll, response: PollResponse, time_us: i64) {
-        let (observations, observation) = (&mut self.0[operation_index], Observation { hop_index, response, time_us });
+    /// Records that a node gave `response` to the query of `hop_index` at `time_us`.
+    pub fn add_response(&mut self, hop_index: Option<u8>, response: PollResponse, time_us: i64) {
+        let (observations, observation) = (&mut self.0, Observation { hop_index, response, time_us });
         let get_key = |known: &Observation| (known.hop_index, known.response.id, known.response.status);
         if observation.count_results() > 0 && observations.iter().all(|known| get_key(known) != get_key(&observation)) {
             // Most operations get only one.
@@ -133,40 +129,39 @@ impl PollLog {
     }
 
     /// Returns whether `entry` has a result that no response has reported.
-    pub fn has_unreported_result(&self, operation_index: usize, entry: &mut OperationRecord) -> bool {
-        let reported_count = self.0[operation_index].iter().map(Observation::count_results).max().unwrap_or(0);
+    pub fn has_unreported_result(&self, entry: &mut OperationRecord) -> bool {
+        let reported_count = self.0.iter().map(Observation::count_results).max().unwrap_or(0);
         iter_result_times(entry).count() > reported_count
     }
 
-    /// Checks every response against `record`, and delays each result until its first report.
-    pub fn apply_responses(&self, record: &mut ClientRecord) {
-        for (entry, observations) in record.operations.iter_mut().zip(&self.0) {
-            // The drain may have ended between a response and the subscription's report of the same result.
-            let is_resolved = entry.get_resolution_time_us().is_some() || entry.repair_gas_used.is_some();
-            let result_count = iter_result_times(entry).count();
-            for observation in observations.iter().filter(|known| is_resolved || known.count_results() <= result_count)
-            {
-                match observation.find_claimed_block(entry) {
-                    Some((chain, number)) => record.finality_claims.extend(number.map(|number| FinalityClaim {
-                        chain,
-                        number,
-                        time_us: observation.time_us,
-                    })),
-                    None => record.violations.add(
-                        Invariant::FinalResultsPersist,
-                        format!("{:?} contradicts the outcome of {}", observation.response, entry.transaction_hash),
-                    ),
+    /// Checks every response against `entry`, and delays each result until its first report.
+    pub fn apply_responses(
+        &self,
+        entry: &mut OperationRecord,
+        claims: &mut Vec<FinalityClaim>,
+        violations: &mut Violations,
+    ) {
+        // The drain may have ended between a response and the subscription's report of the same result.
+        let (is_resolved, result_count) = (entry.is_resolved(), iter_result_times(entry).count());
+        for observation in self.0.iter().filter(|known| is_resolved || known.count_results() <= result_count) {
+            match observation.find_claimed_block(entry) {
+                Some((chain, number)) => {
+                    claims.extend(number.map(|number| FinalityClaim { chain, number, time_us: observation.time_us }))
                 }
+                None => violations.add(
+                    Invariant::FinalResultsPersist,
+                    format!("{:?} contradicts the outcome of {}", observation.response, entry.transaction_hash),
+                ),
             }
-            let mut is_unreported = false;
-            for (result_index, time_us) in iter_result_times(entry).enumerate() {
-                let reports = observations.iter().filter(|known| known.count_results() > result_index);
-                match reports.map(|known| known.time_us).min() {
-                    Some(report_time_us) => *time_us = report_time_us.max(*time_us),
-                    None => is_unreported = true,
-                }
-            }
-            entry.has_unreported_result = is_unreported;
         }
+        let mut is_unreported = false;
+        for (result_index, time_us) in iter_result_times(entry).enumerate() {
+            let reports = self.0.iter().filter(|known| known.count_results() > result_index);
+            match reports.map(|known| known.time_us).min() {
+                Some(report_time_us) => *time_us = report_time_us.max(*time_us),
+                None => is_unreported = true,
+            }
+        }
+        entry.has_unreported_result = is_unreported;
     }
 }

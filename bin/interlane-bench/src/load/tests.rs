@@ -16,16 +16,17 @@ use serde_json::json;
 use super::Event;
 use super::dispatcher::Dispatcher;
 use super::endpoints::ChainEndpoints;
-use super::polling::{Poll, PollLog};
+use super::polling::PollLog;
+use super::signed_schedule::SignedSchedule;
 use super::source_address::StreamAddresses;
 use super::submitter::{BatchSenders, Request, RequestBatch, submit_batches};
 use super::tracker::Tracker;
 use super::transport::Transport;
 use crate::clock::RunClock;
 use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
-use crate::record::{ClientRecord, DeliveryOutcome, Invariant, OperationRecord, OperationStatus};
-use crate::schedule::{Operation, Schedule};
-use crate::signing::{SignedSchedule, Signer};
+use crate::record::{DeliveryOutcome, Invariant, OperationRecord, OperationStatus, Violations};
+use crate::schedule::{Operation, ScheduledOperation, SenderSet, iter_schedule};
+use crate::signing::Signer;
 use crate::wallets::Wallets;
 use crate::workload::{SendMethod, Workload};
 
@@ -60,13 +61,15 @@ fn a_multi_hop_operation_resolves_in_any_order_of_its_chains_reports() {
         (2, create_block(1, None, &[(2, Status::Executed, None)])),
     ];
     for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
-        let mut tracker = Tracker::new(vec![entry.clone()]);
+        let mut tracker = Tracker::default();
+        tracker.operations.add_operation(entry.clone(), Default::default());
         for (time_ms, index) in (1..).zip(order) {
             assert_eq!(tracker.resolved_count, 0);
             tracker.apply_block(ChainIndex(blocks[index].0), time_ms * 1000, &blocks[index].1);
+            tracker.drop_old_messages(i64::MAX);
         }
         assert_eq!(
-            (tracker.resolved_count, tracker.record.operations[0].get_status()),
+            (tracker.resolved_count, tracker.operations.get_mut(0).unwrap().record.get_status()),
             (1, OperationStatus::Succeeded)
         );
     }
@@ -75,10 +78,10 @@ fn a_multi_hop_operation_resolves_in_any_order_of_its_chains_reports() {
 #[test]
 fn reports_second_outcomes_nonce_gaps_and_conflicting_blocks() {
     let apply_after_execution = |block| {
-        let mut tracker = Tracker::new(Vec::new());
+        let mut tracker = Tracker::default();
         tracker.apply_block(ChainIndex(2), 0, &create_block(1, None, &[(1, Status::Executed, None)]));
         tracker.apply_block(ChainIndex(2), 0, &block);
-        Vec::from_iter(tracker.record.violations.iter_examples().map(|(invariant, _)| invariant))
+        Vec::from_iter(tracker.totals.violations.iter_examples().map(|(invariant, _)| invariant))
     };
     assert_eq!(apply_after_execution(create_block(1, None, &[(1, Status::Executed, None)])), []);
     assert_eq!(apply_after_execution(create_block(2, None, &[(2, Status::Expired, None)])), []);
@@ -93,15 +96,15 @@ fn reports_second_outcomes_nonce_gaps_and_conflicting_blocks() {
 
 /// Returns a dispatcher of one payment, and the batches that it sends.
 fn create_dispatcher<'a>(signer: &'a Signer, workload: &Workload) -> (Dispatcher<'a>, UnboundedReceiver<RequestBatch>) {
-    let schedule = Schedule { operations: vec![create_payment(0).operation], extras: Vec::new() };
-    let mut schedule = SignedSchedule::sign_local_operations(schedule, signer);
-    schedule.sign_messages(signer, 0);
+    let operation = create_payment(0).operation;
+    let transaction = signer.sign_operation(&operation, 0);
     let (sender, batches) = unbounded();
     let senders = BatchSenders { queries: sender.clone(), transactions: vec![sender] };
     let addresses = StreamAddresses::new(workload, 0);
-    let client = (ChainIndex(1), addresses.get_address(&schedule.operations[0].operation));
+    let client = (ChainIndex(1), addresses.get_address(&operation));
     let transport = Transport::for_batches(addresses, [(client, senders)].into());
-    (Dispatcher::new(signer, workload.client, schedule, transport), batches)
+    let scheduled = ScheduledOperation { operation, invalid_kind: None, duplicate_delay_us: None };
+    (Dispatcher::new(signer, workload.client, (scheduled, transaction).into(), transport), batches)
 }
 
 #[test]
@@ -133,23 +136,68 @@ fn retries_back_off_rotate_endpoints_and_end_in_a_nonce_repair() {
     assert!(!dispatcher.is_finished());
     dispatcher.tracker.apply_block(ChainIndex(1), 8_000_000, &create_block(1, Some(repair_hash), &[]));
     assert!(dispatcher.is_finished());
-    assert_eq!(dispatcher.tracker.record.operations[0].compute_latency_ms(), f64::INFINITY);
+    assert_eq!(dispatcher.drain_chunks().next().unwrap().operations[0].compute_latency_ms(), f64::INFINITY);
+}
+
+#[test]
+fn an_operation_leaves_memory_only_after_it_is_resolved_and_reported() {
+    let workload = load_workload("smoke", &["client.poll_interval_ms=1000"]).unwrap();
+    let signer = Signer { network: &create_network_file(&workload), wallets: &Wallets::derive(&workload) };
+    let (mut dispatcher, _batches) = create_dispatcher(&signer, &workload);
+    let hash = signer.sign_operation(&create_payment(0).operation, 0).hash;
+    let count_closed = |dispatcher: &mut Dispatcher, time_s: i64| {
+        dispatcher.close_operations(time_s * 1_000_000);
+        dispatcher.tracker.chunk.operations.len()
+    };
+    dispatcher.send_due_requests(0);
+    dispatcher.tracker.apply_block(ChainIndex(1), 1, &create_block(1, Some(hash), &[(1, Status::Sent, Some(hash))]));
+    assert_eq!(count_closed(&mut dispatcher, 100), 0);
+    dispatcher.tracker.apply_block(ChainIndex(2), 100_000_000, &create_block(1, None, &[(1, Status::Executed, None)]));
+    assert_eq!(count_closed(&mut dispatcher, 200), 0);
+    let response = serde_json::from_value(json!({ "id": Hash::repeat_byte(1), "status": "executed" })).unwrap();
+    dispatcher.add_response(super::polling::Poll { operation_index: 0, hop_index: Some(0) }, response, 200_000_000);
+    assert_eq!(count_closed(&mut dispatcher, 300), 1);
+    assert!(dispatcher.tracker.operations.find_index(hash).is_none());
+    assert_eq!(dispatcher.tracker.chunk.operations[0].compute_latency_ms(), 200_000.0);
+}
+
+#[test]
+fn signing_during_the_run_continues_the_same_schedule() {
+    let workload = load_workload("smoke", &["duration_s=2"]).unwrap();
+    let wallets = Arc::new(Wallets::derive(&workload));
+    let signer = Signer { network: &create_network_file(&workload), wallets: &wallets };
+    let senders = SenderSet::for_client(&workload, 0, 1).unwrap().select_zone(1, 2);
+    let operations = iter_schedule(&workload).unwrap().map(|entry| entry.unwrap().operation);
+    let operations = operations.filter(|operation| operation.sender_index % 2 == 1);
+    let expected = Vec::from_iter(operations.map(|operation| signer.sign_operation(&operation, 5000).hash));
+    assert!(expected.len() > 100);
+    for presigned_count in [0, 100, usize::MAX] {
+        let schedule = SignedSchedule::sign_local_operations(&workload, senders.clone(), &signer, presigned_count);
+        let (mut queue, mut hashes) = (schedule.unwrap().start_queue(&workload, &signer, &wallets, 5000), Vec::new());
+        while !queue.is_finished() {
+            hashes.extend(queue.pop_due(i64::MAX).map(|(_, transaction)| transaction.hash));
+        }
+        assert!(hashes == expected, "presigned_count {presigned_count}");
+    }
 }
 
 /// Returns the record of a payment that executed at 1 ms, after the `responses` to its polls at 2 ms, 3 ms and so on.
-fn apply_poll_responses(responses: &[(Option<u8>, serde_json::Value)]) -> ClientRecord {
+fn apply_poll_responses(responses: &[(Option<u8>, serde_json::Value)]) -> (OperationRecord, Violations) {
     apply_poll_responses_to(resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Executed]), responses)
 }
 
-fn apply_poll_responses_to(entry: OperationRecord, responses: &[(Option<u8>, serde_json::Value)]) -> ClientRecord {
-    let mut polls = PollLog::new(1);
+fn apply_poll_responses_to(
+    mut entry: OperationRecord,
+    responses: &[(Option<u8>, serde_json::Value)],
+) -> (OperationRecord, Violations) {
+    let mut polls = PollLog::default();
     for (time_ms, (hop_index, response)) in (2..).zip(responses) {
         let response = serde_json::from_value(response.clone()).unwrap();
-        polls.add_response(Poll { operation_index: 0, hop_index: *hop_index }, response, time_ms * 1000);
+        polls.add_response(*hop_index, response, time_ms * 1000);
     }
-    let mut record = ClientRecord { operations: vec![entry], ..ClientRecord::default() };
-    polls.apply_responses(&mut record);
-    record
+    let mut violations = Violations::default();
+    polls.apply_responses(&mut entry, &mut Vec::new(), &mut violations);
+    (entry, violations)
 }
 
 #[test]
@@ -162,8 +210,8 @@ fn a_polling_client_learns_of_a_result_only_from_a_response_that_states_it() {
         (vec![(None, receipt)], f64::INFINITY),
         (vec![], f64::INFINITY),
     ] {
-        let record = apply_poll_responses(&responses);
-        assert_eq!((record.operations[0].compute_latency_ms(), record.violations.count()), (expected_ms, 0));
+        let (entry, violations) = apply_poll_responses(&responses);
+        assert_eq!((entry.compute_latency_ms(), violations.count()), (expected_ms, 0));
     }
 }
 
@@ -178,7 +226,7 @@ fn a_response_that_contradicts_the_outcome_is_a_violation() {
         (None, json!({ "hash": hash, "status": "reverted", "blockNumber": 1 })),
         (None, json!({ "hash": hash, "status": "executed", "blockNumber": 2 })),
     ] {
-        assert_eq!(apply_poll_responses(std::slice::from_ref(&response)).violations.count(), 1, "{response:?}");
+        assert_eq!(apply_poll_responses(std::slice::from_ref(&response)).1.count(), 1, "{response:?}");
     }
 }
 
@@ -188,9 +236,9 @@ fn a_return_whose_delivery_no_subscription_has_reported_contradicts_only_other_o
         let mut entry = resolve_operation(create_payment(0), 1, &[DeliveryOutcome::Reverted]);
         entry.messages[0].delivery = None;
         let response = json!({ "id": Hash::ZERO, "status": status, "delivered": { "blockNumber": 2 } });
-        let record = apply_poll_responses_to(entry, &[(Some(0), response)]);
-        assert_eq!(record.violations.count(), expected_count, "{status}");
-        assert_eq!(record.operations[0].get_resolution_time_us(), None);
+        let (entry, violations) = apply_poll_responses_to(entry, &[(Some(0), response)]);
+        assert_eq!(violations.count(), expected_count, "{status}");
+        assert_eq!(entry.get_resolution_time_us(), None);
     }
 }
 

@@ -1,8 +1,11 @@
 //! What clients sent and saw. Every latency, and the client side of every invariant, is computed from this.
 
+mod file;
+
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use file::RecordFile;
 use interlane_primitives::{ChainIndex, Hash, MessageId};
 use serde::Serialize;
 
@@ -11,9 +14,9 @@ use crate::schedule::Operation;
 /// Counts the requests that no endpoint of their chain answered.
 pub const UNANSWERED_COUNTER: &str = "unanswered_requests";
 
-/// The record of one client machine, or of several merged.
+/// A part of the record. Neither the parts nor their entries are in a particular order.
 #[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
-pub struct ClientRecord {
+pub struct RecordChunk {
     pub operations: Vec<OperationRecord>,
     /// The transactions that must not succeed.
     pub invalid_hashes: Vec<Hash>,
@@ -23,20 +26,32 @@ pub struct ClientRecord {
     pub finality_claims: Vec<FinalityClaim>,
     /// The scheduled time of each history query, and the time of its verified proof.
     pub proof_queries: Vec<(i64, Option<i64>)>,
+    /// The swaps that succeeded in the replay, each with the gas of the receipt in which it ran.
+    pub swaps: Vec<(Operation, u64)>,
+}
+
+impl RecordChunk {
+    const FULL_LENGTH: usize = 16_384;
+
+    /// Removes the entries, if there are enough for one write.
+    pub fn take_if_full(&mut self) -> Option<Self> {
+        let length = self.operations.len() + self.blocks.len() + self.swaps.len();
+        (length >= Self::FULL_LENGTH).then(|| std::mem::take(self))
+    }
+}
+
+/// What one client machine has counted, or several merged.
+#[derive(Debug, Default, BorshSerialize, BorshDeserialize)]
+pub struct ClientTotals {
     /// The longest delay of a first send after its scheduled time. It is part of the measured latency.
     pub max_dispatch_lag_us: i64,
     pub counters: Counters,
     pub violations: Violations,
 }
 
-impl ClientRecord {
-    /// Adds the record of another client machine.
+impl ClientTotals {
+    /// Adds the totals of another client.
     pub fn merge(&mut self, other: Self) {
-        self.operations.extend(other.operations);
-        self.invalid_hashes.extend(other.invalid_hashes);
-        self.blocks.extend(other.blocks);
-        self.finality_claims.extend(other.finality_claims);
-        self.proof_queries.extend(other.proof_queries);
         self.max_dispatch_lag_us = self.max_dispatch_lag_us.max(other.max_dispatch_lag_us);
         self.counters.merge(other.counters);
         self.violations.merge(other.violations);
@@ -160,6 +175,11 @@ impl OperationRecord {
             }
             _ => last_message.return_time_us,
         }
+    }
+
+    /// Returns whether the operation has a final outcome, or a repair has used its nonce.
+    pub fn is_resolved(&self) -> bool {
+        self.repair_gas_used.is_some() || self.get_resolution_time_us().is_some()
     }
 
     /// Returns how the operation ended.

@@ -1,23 +1,27 @@
 //! The JSON report of a run, its plot and its summary on the terminal.
 
 pub mod checks;
+mod metrics;
 mod plot;
 pub mod statistics;
 mod summary;
 #[cfg(test)]
 mod tests;
 mod timeline;
+mod totals;
 
 use std::collections::BTreeMap;
 use std::path::Path;
 
+use self::metrics::Meter;
 use anyhow::{Context, Result};
 use checks::{CheckResult, CheckStatus};
 use interlane_rpc_types::Role;
 use rayon::prelude::*;
 use serde::Serialize;
 use statistics::{Figure, LatencySummary};
-use timeline::TimelinePoint;
+use timeline::{Timeline, TimelinePoint};
+pub use totals::OperationTotals;
 
 use crate::clock::to_microseconds;
 use crate::cluster::resources::{MeanCores, ResourceLog};
@@ -25,8 +29,7 @@ use crate::cluster::state_limits::StateUsage;
 use crate::cluster::telemetry::StageLatency;
 use crate::faults::FaultReport;
 use crate::links::LinkReport;
-use crate::record::{ClientRecord, Counters, OperationRecord, OperationStatus, Violations};
-use crate::schedule::OperationKind;
+use crate::record::{ClientTotals, Counters, OperationStatus, RecordFile, Violations};
 use crate::verification::AuditSummary;
 use crate::workload::{Level, Overrides, Workload};
 
@@ -39,7 +42,8 @@ const MAX_UNRESPONSIVE_NOTES: usize = 8;
 pub struct Measurements {
     /// The Unix time of the end of the warm-up.
     pub origin_unix_ms: u64,
-    pub record: ClientRecord,
+    pub record: RecordFile,
+    pub totals: ClientTotals,
     pub resources: ResourceLog,
     pub links: Option<LinkReport>,
     pub state_usage: Option<StateUsage>,
@@ -93,10 +97,21 @@ pub struct Report {
 
 impl Report {
     /// Evaluates the checks of `workload`, and summarizes `measurements`.
-    pub fn build(workload: &Workload, overrides: &Overrides, measurements: Measurements) -> Self {
-        let mut checks: Vec<_> =
-            workload.checks.par_iter().map(|check| checks::evaluate_check(workload, check, &measurements)).collect();
-        checks.extend(checks::evaluate_runner_checks(&measurements));
+    pub fn build(workload: &Workload, overrides: &Overrides, measurements: Measurements) -> Result<Self> {
+        let mut meters = Vec::from_iter(workload.checks.iter().map(|check| Meter::new(workload, check)));
+        let (mut operations, mut timeline) = (OperationTotals::default(), Timeline::new(workload));
+        for chunk in measurements.record.iter_chunks() {
+            let chunk = chunk?;
+            rayon::scope(|scope| {
+                scope.spawn(|_| operations.add_operations(workload, &chunk.operations));
+                scope.spawn(|_| timeline.add_operations(&chunk.operations));
+                meters.par_iter_mut().for_each(|meter| meter.add_chunk(&chunk));
+            });
+        }
+        let values = Vec::from_iter(meters.into_iter().map(|meter| meter.compute_values(&measurements)));
+        let mut checks =
+            Vec::from_iter((0..values.len()).map(|index| checks::evaluate_check(&workload.checks, &values, index)));
+        checks.extend(checks::evaluate_runner_checks(&operations, measurements.unresponsive.len()));
         checks.extend(measurements.state_usage.iter().flat_map(StateUsage::evaluate_checks));
         let faults = measurements.faults.iter().map(|fault| (format!("fault:{}", fault.name), fault.status));
         let fields = measurements.skipped_fields.iter().map(|field| (format!("field:{field}"), CheckStatus::NotRun));
@@ -110,39 +125,31 @@ impl Report {
         }));
 
         let notes = list_notes(workload, &measurements);
-        let Measurements { record, resources, process_counts, .. } = measurements;
+        let Measurements { totals, resources, process_counts, .. } = measurements;
         let window_us = 0..to_microseconds(workload.duration_s);
-        let offered = record.operations.iter().filter(|entry| window_us.contains(&entry.operation.time_us));
-        let receipts = record
-            .operations
-            .iter()
-            .filter_map(|entry| entry.receipt)
-            .filter(|receipt| window_us.contains(&receipt.time_us));
-        let mut operations = BTreeMap::new();
-        record.operations.iter().for_each(|entry| *operations.entry(entry.get_status()).or_default() += 1);
         let get_role_memory = |&role: &Role| Some((role, resources.compute_peak_memory_gib(|other| other == role)?));
         let get_final_memory =
             |&role: &Role| Some((role, resources.samples.last()?.sum_memory_gib(|other| other == role)));
-        Self {
+        Ok(Self {
             version: REPORT_VERSION,
             workload: workload.name.clone(),
             description: workload.description.clone(),
             seed: workload.seed,
             overrides: overrides.clone(),
             passed: checks.iter().all(|check| check.level == Level::Goal || check.status == CheckStatus::Passed)
-                && record.violations.count() == 0,
+                && totals.violations.count() == 0,
             checks,
             notes,
             setup_s: measurements.setup_s,
-            offered_tps: offered.count() as f64 / workload.duration_s,
-            finalized_tps: receipts.count() as f64 / workload.duration_s,
+            offered_tps: operations.offered_count as f64 / workload.duration_s,
+            finalized_tps: operations.finalized_count as f64 / workload.duration_s,
             cross_floor_ms: workload.base_layer.compute_floor_ms(1),
-            latency_ms: summarize_latencies(workload, &record.operations),
-            operations,
-            timeline: timeline::build_timeline(workload, &record.operations, &resources),
-            max_gas_price: record.operations.iter().map(|entry| entry.gas_price).fold(0, u32::max),
-            client_counters: record.counters,
-            max_dispatch_lag_ms: record.max_dispatch_lag_us as f64 / 1000.0,
+            latency_ms: operations.summarize_latencies(),
+            operations: operations.status_counts,
+            timeline: timeline.list_points(&resources),
+            max_gas_price: operations.max_gas_price,
+            client_counters: totals.counters,
+            max_dispatch_lag_ms: totals.max_dispatch_lag_us as f64 / 1000.0,
             cpu_cores: resources.compute_mean_cores(&window_us),
             peak_memory_gib: resources.compute_peak_memory_gib(|_| true),
             peak_memory_gib_by_role: process_counts.keys().filter_map(get_role_memory).collect(),
@@ -154,8 +161,8 @@ impl Report {
             faults: measurements.faults,
             crashes: measurements.crashes,
             audit: measurements.audit,
-            violations: record.violations,
-        }
+            violations: totals.violations,
+        })
     }
 
     /// Prints the summary, and writes the JSON to `path` and the plot beside it.
@@ -172,28 +179,6 @@ impl Report {
         }
         Ok(())
     }
-}
-
-/// Returns the latencies of the operations after the warm-up, by class.
-pub fn summarize_latencies(
-    workload: &Workload,
-    operations: &[OperationRecord],
-) -> BTreeMap<&'static str, LatencySummary> {
-    let mut latencies_ms = BTreeMap::<_, Vec<_>>::new();
-    let window_us = 0..to_microseconds(workload.duration_s);
-    for entry in operations.iter().filter(|entry| window_us.contains(&entry.operation.time_us)) {
-        let class = match entry.operation.kind {
-            OperationKind::LocalTransfer | OperationKind::TokenTransfer | OperationKind::ContractCall => "local",
-            OperationKind::CrossPayment | OperationKind::CrossCall => "cross",
-            OperationKind::Swap => "swap",
-            OperationKind::CrossSwap => "cross_swap",
-            OperationKind::MultiHop => "multi_hop",
-            OperationKind::Deposit => "deposit",
-            OperationKind::Withdrawal => "withdrawal",
-        };
-        latencies_ms.entry(class).or_default().push(entry.compute_latency_ms());
-    }
-    latencies_ms.into_iter().filter_map(|(class, values)| Some((class, LatencySummary::compute(values)?))).collect()
 }
 
 fn list_notes(workload: &Workload, measurements: &Measurements) -> Vec<String> {

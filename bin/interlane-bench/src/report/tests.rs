@@ -1,25 +1,28 @@
 //! Each metric on a hand-made record.
 
-use super::checks::{CheckStatus, evaluate_check};
-use super::statistics::compute_percentile;
+use super::checks::CheckStatus;
+use super::statistics::Histogram;
 use super::{Measurements, Report};
-use crate::fixture::{create_payment, load_workload, resolve_operation};
+use crate::fixture::{create_payment, create_record, load_workload, resolve_operation};
 use crate::record::DeliveryOutcome::{Executed, Expired};
-use crate::record::{ClientRecord, OperationRecord, UNANSWERED_COUNTER};
+use crate::record::{OperationRecord, UNANSWERED_COUNTER};
+use crate::workload::Workload;
 
 fn create_measurements(operations: &[OperationRecord]) -> Measurements {
-    Measurements {
-        record: ClientRecord { operations: operations.to_vec(), ..ClientRecord::default() },
-        ..Measurements::default()
-    }
+    Measurements { record: create_record(operations), ..Measurements::default() }
+}
+
+fn evaluate_named_check(workload: &Workload, name: &str, measurements: Measurements) -> (Option<f64>, CheckStatus) {
+    let report = Report::build(workload, &Default::default(), measurements).unwrap();
+    let result = report.checks.iter().find(|check| check.name == name).unwrap();
+    (result.value.map(|value| value.0), result.status)
 }
 
 fn evaluate(fields: &str, operations: &[OperationRecord]) -> (Option<f64>, CheckStatus) {
     let workload =
         load_workload("smoke", &[&format!("checks=[{{name='check', level='required', {fields}}}]"), "duration_s=10"])
             .unwrap();
-    let result = evaluate_check(&workload, &workload.checks[0], &create_measurements(operations));
-    (result.value.map(|value| value.0), result.status)
+    evaluate_named_check(&workload, "check", create_measurements(operations))
 }
 
 fn execute_payment(time_ms: i64, latency_ms: i64) -> OperationRecord {
@@ -28,9 +31,13 @@ fn execute_payment(time_ms: i64, latency_ms: i64) -> OperationRecord {
 
 #[test]
 fn percentiles_use_the_nearest_rank() {
-    let mut values: Vec<_> = (1..=1000).rev().map(f64::from).collect();
+    let values: Histogram = (1..=1000).rev().map(f64::from).collect();
     for (percentile, expected) in [(0.0, 1.0), (50.0, 500.0), (99.9, 999.0), (99.91, 1000.0), (100.0, 1000.0)] {
-        assert_eq!(compute_percentile(&mut values, percentile), Some(expected));
+        assert_eq!(values.compute_percentile(percentile), Some(expected));
+    }
+    for value in [0.001, 580.123, 1_000_001.0] {
+        let rounded = Histogram::from_iter([value]).compute_percentile(50.0).unwrap();
+        assert!((value..value * 1.00025).contains(&rounded), "{value} became {rounded}");
     }
 }
 
@@ -93,6 +100,7 @@ fn what_was_not_measured_never_passes() {
             &Default::default(),
             Measurements { skipped_fields, ..create_measurements(&operations) },
         )
+        .unwrap()
     };
     assert!(build_report(Vec::new()).passed);
     assert!(!build_report(vec!["network"]).passed);
@@ -101,7 +109,7 @@ fn what_was_not_measured_never_passes() {
 #[test]
 fn a_workload_without_checks_fails_on_a_hung_node_a_lost_transaction_or_an_unreported_result() {
     let workload = load_workload("smoke", &["checks=[]"]).unwrap();
-    let has_passed = |measurements| Report::build(&workload, &Default::default(), measurements).passed;
+    let has_passed = |measurements| Report::build(&workload, &Default::default(), measurements).unwrap().passed;
     let (refused, executed) = (create_payment(-500), OperationRecord { is_admitted: true, ..execute_payment(0, 600) });
     assert!(has_passed(create_measurements(&[refused.clone(), executed.clone()])));
     assert!(!has_passed(create_measurements(&[OperationRecord { is_admitted: true, ..refused }])));
@@ -112,10 +120,9 @@ fn a_workload_without_checks_fails_on_a_hung_node_a_lost_transaction_or_an_unrep
 #[test]
 fn one_unanswered_request_fails_the_overload_workload() {
     let (workload, mut measurements) = (load_workload("sustained-overload", &[]).unwrap(), Measurements::default());
-    let check = workload.checks.iter().find(|check| check.name == "answered").unwrap();
-    assert_eq!(evaluate_check(&workload, check, &measurements).status, CheckStatus::Passed);
-    measurements.record.counters.add(UNANSWERED_COUNTER, 1);
-    assert_eq!(evaluate_check(&workload, check, &measurements).status, CheckStatus::Failed);
+    assert_eq!(evaluate_named_check(&workload, "answered", Measurements::default()).1, CheckStatus::Passed);
+    measurements.totals.counters.add(UNANSWERED_COUNTER, 1);
+    assert_eq!(evaluate_named_check(&workload, "answered", measurements).1, CheckStatus::Failed);
 }
 
 #[test]
@@ -130,7 +137,6 @@ fn relative_check_divides_by_a_finite_value_of_another() {
         (create_payment(0), (None, CheckStatus::Inconclusive)),
     ] {
         let measurements = create_measurements(&[first, execute_payment(1000, 600)]);
-        let result = evaluate_check(&workload, &workload.checks[1], &measurements);
-        assert_eq!((result.value.map(|value| value.0), result.status), expected);
+        assert_eq!(evaluate_named_check(&workload, "second", measurements), expected);
     }
 }

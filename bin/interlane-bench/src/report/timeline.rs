@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::statistics::LatencySummary;
+use super::statistics::{Histogram, LatencySummary};
 use crate::cluster::resources::ResourceLog;
 use crate::record::OperationRecord;
 use crate::workload::Workload;
@@ -22,43 +22,56 @@ pub struct TimelinePoint {
     pub memory_gib: Option<f64>,
 }
 
-/// Returns a point for each second of the warm-up and of the measured load.
-pub fn build_timeline(
-    workload: &Workload,
-    operations: &[OperationRecord],
-    resources: &ResourceLog,
-) -> Vec<TimelinePoint> {
-    let seconds = -workload.warmup_s.ceil() as i64..workload.duration_s.ceil() as i64;
-    let find_index = |time_us: i64| {
-        Some(time_us.div_euclid(SECOND_US))
-            .filter(|time_s| seconds.contains(time_s))
-            .map(|time_s| (time_s - seconds.start) as usize)
-    };
-    let mut points: Vec<_> =
-        seconds.clone().map(|time_s| TimelinePoint { time_s, ..TimelinePoint::default() }).collect();
-    let mut latencies_ms = vec![(Vec::new(), Vec::new()); points.len()];
-    for entry in operations {
-        let kind = entry.operation.kind;
-        if let Some(index) = find_index(entry.operation.time_us) {
-            points[index].offered += 1;
-            let (cross, local) = &mut latencies_ms[index];
-            cross.extend(kind.is_single_hop().then(|| entry.compute_latency_ms()));
-            local.extend(kind.is_local().then(|| entry.compute_latency_ms()));
-        }
-        if let Some(index) = entry.receipt.and_then(|receipt| find_index(receipt.time_us)) {
-            points[index].finalized += 1;
-        }
-        if let Some(index) = entry.get_completion_time_us().and_then(find_index) {
-            points[index].cross_completed += u64::from(kind.is_cross_rollup());
+/// A point for each second of the warm-up and of the measured load, with its cross-rollup and its local latencies.
+pub struct Timeline(Vec<(TimelinePoint, Histogram, Histogram)>);
+
+impl Timeline {
+    /// Returns a timeline without operations.
+    pub fn new(workload: &Workload) -> Self {
+        let seconds = -workload.warmup_s.ceil() as i64..workload.duration_s.ceil() as i64;
+        let points = seconds.map(|time_s| TimelinePoint { time_s, ..TimelinePoint::default() });
+        Self(points.map(|point| (point, Histogram::default(), Histogram::default())).collect())
+    }
+
+    /// Adds `operations` to their seconds.
+    pub fn add_operations(&mut self, operations: &[OperationRecord]) {
+        for entry in operations {
+            let kind = entry.operation.kind;
+            if let Some((point, cross, local)) = self.find_second(Some(entry.operation.time_us)) {
+                point.offered += 1;
+                if kind.is_local() {
+                    local.add_value(entry.compute_latency_ms());
+                } else if kind.is_single_hop() {
+                    cross.add_value(entry.compute_latency_ms());
+                }
+            }
+            if let Some((point, ..)) = self.find_second(entry.receipt.map(|receipt| receipt.time_us)) {
+                point.finalized += 1;
+            }
+            if let Some((point, ..)) = self.find_second(entry.get_completion_time_us()) {
+                point.cross_completed += u64::from(kind.is_cross_rollup());
+            }
         }
     }
-    for (point, (cross, local)) in points.iter_mut().zip(latencies_ms) {
-        let window_us = point.time_s * SECOND_US..(point.time_s + 1) * SECOND_US;
-        point.cross_latency_ms = LatencySummary::compute(cross);
-        point.local_latency_ms = LatencySummary::compute(local);
-        point.cpu_cores = resources.compute_mean_cores(&window_us).map(|cores| cores.system);
-        let sample = resources.samples.iter().find(|sample| window_us.contains(&sample.time_us));
-        point.memory_gib = sample.map(|sample| sample.sum_memory_gib(|_| true));
+
+    /// Returns the points, each with its `resources`.
+    pub fn list_points(self, resources: &ResourceLog) -> Vec<TimelinePoint> {
+        let complete_point = |(point, cross, local): (TimelinePoint, Histogram, Histogram)| {
+            let window_us = point.time_s * SECOND_US..(point.time_s + 1) * SECOND_US;
+            let sample = resources.samples.iter().find(|sample| window_us.contains(&sample.time_us));
+            TimelinePoint {
+                cross_latency_ms: LatencySummary::compute(&cross),
+                local_latency_ms: LatencySummary::compute(&local),
+                cpu_cores: resources.compute_mean_cores(&window_us).map(|cores| cores.system),
+                memory_gib: sample.map(|sample| sample.sum_memory_gib(|_| true)),
+                ..point
+            }
+        };
+        self.0.into_iter().map(complete_point).collect()
     }
-    points
+
+    fn find_second(&mut self, time_us: Option<i64>) -> Option<&mut (TimelinePoint, Histogram, Histogram)> {
+        let index = usize::try_from(time_us?.div_euclid(SECOND_US) - self.0.first()?.0.time_s).ok()?;
+        self.0.get_mut(index)
+    }
 }

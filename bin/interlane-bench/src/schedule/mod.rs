@@ -3,6 +3,7 @@
 pub mod arrival;
 mod operation;
 pub mod sampler;
+mod senders;
 #[cfg(test)]
 mod tests;
 
@@ -10,11 +11,12 @@ use anyhow::{Context, Result};
 use foldhash::HashMap;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{AssetIndex, ChainIndex, hash_value};
+use itertools::Itertools;
 pub use operation::*;
 use rand::distr::weighted::WeightedIndex;
 use rand::{Rng, SeedableRng};
-use rayon::slice::ParallelSliceMut;
 use sampler::{Domain, RouteSampler, Sampler};
+pub use senders::SenderSet;
 
 use crate::clock::to_microseconds;
 use crate::contract::{CONTRACTS_PER_ROLLUP, MAX_HOP_COUNT};
@@ -23,7 +25,7 @@ use crate::wallets::WalletLayout;
 use crate::workload::{Distribution, Stream, Workload};
 
 /// Longest delay of a duplicate after its original.
-const MAX_DUPLICATE_DELAY_US: i64 = 5_000_000;
+pub const MAX_DUPLICATE_DELAY_US: i64 = 5_000_000;
 
 /// A generator whose output is the same on every platform.
 pub type Generator = rand_xoshiro::Xoshiro256PlusPlus;
@@ -38,77 +40,48 @@ pub fn get_rollup_chain(rollup_index: u16) -> ChainIndex {
     ChainIndex(rollup_index + 1)
 }
 
-/// The submissions of one client, each list in order of time.
-#[derive(Debug, Default, PartialEq, Eq)]
-pub struct Schedule {
-    pub operations: Vec<Operation>,
-    pub extras: Vec<ExtraSubmission>,
-}
+/// Returns the operations of all clients, in order of time.
+pub fn iter_schedule(workload: &Workload) -> Result<impl Iterator<Item = Result<ScheduledOperation>> + '_> {
+    let streams: Vec<_> = (0..=u8::MAX)
+        .zip(&workload.streams)
+        .map(|(index, stream)| iter_stream(workload, index, stream))
+        .try_collect()?;
+    let get_order = |operation: &Result<Operation>| {
+        operation.as_ref().ok().map(|operation| (operation.time_us, operation.stream_index))
+    };
+    let operations = streams.into_iter().kmerge_by(move |left, right| get_order(left) < get_order(right));
 
-impl Schedule {
-    /// Generates the operations whose source chain `is_selected`. They do not depend on the selection.
-    pub fn generate(workload: &Workload, is_selected: impl Fn(ChainIndex) -> bool) -> Result<Self> {
-        let mut operations = Vec::new();
-        for (stream_index, stream) in (0..=u8::MAX).zip(&workload.streams) {
-            generate_stream(workload, stream_index, |operation| {
-                if is_selected(operation.source) {
-                    operations.push(operation);
-                }
-            })
-            .with_context(|| format!("stream {:?}", stream.name))?;
-        }
-        if !operations.is_sorted_by_key(|operation| operation.time_us) {
-            operations.par_sort_by_key(|operation| operation.time_us);
-        }
-
-        let mut next_nonces = HashMap::<_, u32>::default();
-        for operation in &mut operations {
-            let next_nonce = next_nonces.entry((operation.source, operation.sender_index)).or_default();
-            operation.nonce = *next_nonce;
-            *next_nonce += 1;
-        }
-        let extras = generate_extras(workload, &operations);
-        Ok(Self { operations, extras })
-    }
-}
-
-fn generate_stream(workload: &Workload, stream_index: u8, mut emit: impl FnMut(Operation)) -> Result<()> {
-    let stream = &workload.streams[usize::from(stream_index)];
-    let mut times_s = Vec::new();
-    let generator = &mut derive_generator(workload.seed, "stream", &stream.name);
-    let sampler = StreamSampler::new(workload, stream, generator)?;
-    if stream_index == 0 {
-        let warmup = arrival::derive_warmup(&stream.arrival, workload.warmup_s);
-        arrival::generate_arrivals(&warmup, workload.warmup_s, generator, |time_s| {
-            times_s.push(time_s - workload.warmup_s)
-        });
-    }
-    arrival::generate_arrivals(&stream.arrival, workload.duration_s, generator, |time_s| times_s.push(time_s));
-    times_s.into_iter().try_for_each(|time_s| sampler.draw_operation(stream_index, time_s, generator).map(&mut emit))
-}
-
-fn generate_extras(workload: &Workload, operations: &[Operation]) -> Vec<ExtraSubmission> {
+    let mut next_nonces = HashMap::<_, u32>::default();
     let mut generators: Vec<_> =
         workload.streams.iter().map(|stream| derive_generator(workload.seed, "extras", &stream.name)).collect();
     let mut invalid_kinds = InvalidKind::ALL.into_iter().cycle();
-    let mut extras = Vec::new();
-    for (operation_index, operation) in operations.iter().enumerate() {
+    Ok(operations.map_ok(move |mut operation| {
+        let next_nonce = next_nonces.entry((operation.source, operation.sender_index)).or_default();
+        operation.nonce = std::mem::replace(next_nonce, *next_nonce + 1);
         let stream_index = usize::from(operation.stream_index);
         let (stream, generator) = (&workload.streams[stream_index], &mut generators[stream_index]);
-        if generator.random_bool(stream.invalid_ratio) {
-            extras.push(ExtraSubmission {
-                time_us: operation.time_us,
-                operation_index,
-                invalid_kind: invalid_kinds.next(),
-            });
-        }
-        if generator.random_bool(stream.duplicate_ratio) {
-            let time_us = operation.time_us + generator.random_range(0..=MAX_DUPLICATE_DELAY_US);
-            extras.push(ExtraSubmission { time_us, operation_index, invalid_kind: None });
-        }
-    }
-    extras.sort_by_key(|extra| extra.time_us);
-    extras
+        let invalid_kind = generator.random_bool(stream.invalid_ratio).then(|| invalid_kinds.next()).flatten();
+        let duplicate_delay_us = generator
+            .random_bool(stream.duplicate_ratio)
+            .then(|| generator.random_range(0..=MAX_DUPLICATE_DELAY_US) as u32);
+        ScheduledOperation { operation, invalid_kind, duplicate_delay_us }
+    }))
+}
+
+fn iter_stream<'a>(
+    workload: &Workload,
+    stream_index: u8,
+    stream: &'a Stream,
+) -> Result<impl Iterator<Item = Result<Operation>> + use<'a>> {
+    let (describe_stream, warmup_s) = (|| format!("stream {:?}", stream.name), workload.warmup_s);
+    let mut generator = derive_generator(workload.seed, "stream", &stream.name);
+    let sampler = StreamSampler::new(workload, stream, &mut generator).with_context(describe_stream)?;
+    let warmup = (stream_index == 0).then(|| arrival::derive_warmup(&stream.arrival, warmup_s));
+    let warmup_times_s = warmup.map(|warmup| arrival::iter_arrivals(&warmup, warmup_s, &mut generator));
+    let times_s = arrival::iter_arrivals(&stream.arrival, workload.duration_s, &mut generator);
+    let times_s = warmup_times_s.into_iter().flatten().map(move |time_s| time_s - warmup_s).chain(times_s);
+    Ok(times_s
+        .map(move |time_s| sampler.draw_operation(stream_index, time_s, &mut generator).with_context(describe_stream)))
 }
 
 /// The samplers of one stream's fields.

@@ -138,12 +138,12 @@ impl InvalidKind {
     ];
 }
 
-/// A submission that is never a sample.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ExtraSubmission {
-    pub time_us: i64,
-    /// The operation that is repeated, or on whose source chain the invalid transaction is sent.
-    pub operation_index: usize,
-    /// Absent for a byte-identical duplicate.
+/// An operation, and the submissions beside it that are never samples.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ScheduledOperation {
+    pub operation: Operation,
+    /// An invalid transaction that is sent at the same time, on the same chain.
     pub invalid_kind: Option<InvalidKind>,
+    /// How long after the operation's time its bytes are sent again.
+    pub duplicate_delay_us: Option<u32>,
 }

@@ -3,8 +3,12 @@
 use super::*;
 use crate::fixture::load_workload;
 
-fn generate_schedule(assignments: &[&str]) -> Result<Schedule> {
-    Schedule::generate(&load_workload("lanvale", &[&["warmup_s=1", "duration_s=2"], assignments].concat())?, |_| true)
+fn load_short_workload(assignments: &[&str]) -> Result<Workload> {
+    load_workload("lanvale", &[&["warmup_s=1", "duration_s=2"], assignments].concat())
+}
+
+fn generate_schedule(assignments: &[&str]) -> Result<Vec<ScheduledOperation>> {
+    iter_schedule(&load_short_workload(assignments)?)?.collect()
 }
 
 #[track_caller]
@@ -20,7 +24,8 @@ fn every_shipped_workload_generates_a_schedule() {
     assert!(names.len() >= 4);
     for name in names {
         let workload = Workload { warmup_s: 0.1, duration_s: 0.1, ..load_workload(&name, &[]).unwrap() };
-        assert_eq!(Schedule::generate(&workload, |_| true).err().map(|error| format!("{error:#}")), None, "{name}");
+        let result = iter_schedule(&workload).and_then(|mut schedule| schedule.try_for_each(|entry| entry.map(drop)));
+        assert_eq!(result.err().map(|error| format!("{error:#}")), None, "{name}");
     }
 }
 
@@ -53,27 +58,45 @@ fn a_wrong_workload_is_refused_with_the_cause() {
 }
 
 #[test]
-fn the_schedule_depends_on_the_seed_and_not_on_the_selected_chains() {
+fn the_schedule_depends_on_the_seed() {
     let schedule = generate_schedule(&[]).unwrap();
     assert!(schedule == generate_schedule(&[]).unwrap());
     assert!(schedule != generate_schedule(&["seed=5"]).unwrap());
-    let workload = load_workload("lanvale", &["warmup_s=1", "duration_s=2"]).unwrap();
-    let part = Schedule::generate(&workload, |chain| chain == ChainIndex(2)).unwrap();
-    assert!(
-        part.operations.iter().eq(schedule.operations.iter().filter(|operation| operation.source == ChainIndex(2)))
-    );
+}
+
+#[test]
+fn clients_divide_the_wallets_of_the_busiest_rollup_and_share_few_other_rollups() {
+    let (workload, schedule) = (load_short_workload(&[]).unwrap(), generate_schedule(&[]).unwrap());
+    let clients = Vec::from_iter((0..6).map(|index| SenderSet::for_client(&workload, index, 6).unwrap()));
+    let (mut counts, mut sources) = ([0; 6], std::collections::BTreeSet::new());
+    for ScheduledOperation { operation, .. } in &schedule {
+        let index = clients.iter().positions(|senders| senders.contains(operation)).exactly_one().ok().unwrap();
+        assert_eq!((0..3).filter(|&zone| clients[index].select_zone(zone, 3).contains(operation)).count(), 1);
+        counts[index] += 1;
+        sources.insert((operation.source, index));
+    }
+    assert!(counts.iter().all(|count| (10_000..20_000).contains(count)), "{counts:?}");
+    assert!(sources.iter().filter(|(source, _)| *source == ChainIndex(1)).count() >= 3);
+    assert!(sources.len() < 41 + 6, "{sources:?}");
 }
 
 #[test]
 fn the_reference_schedule_has_the_stated_rate_mix_and_skew() {
-    let Schedule { operations, extras } = generate_schedule(&[]).unwrap();
+    let schedule = generate_schedule(&[]).unwrap();
+    let extra_count = schedule
+        .iter()
+        .flat_map(|entry| [entry.invalid_kind.is_some(), entry.duplicate_delay_us.is_some()])
+        .filter(|&is_sent| is_sent)
+        .count();
+    let operations = Vec::from_iter(schedule.into_iter().map(|entry| entry.operation));
+    assert!(operations.is_sorted_by_key(|operation| operation.time_us));
     let count =
         |is_counted: fn(&Operation) -> bool| operations.iter().filter(|operation| is_counted(operation)).count();
     assert_near(count(|operation| operation.time_us < 0), 30_000.0);
     assert_near(count(|operation| operation.kind.is_cross_rollup()), 90_000.0 * 0.08);
     assert_near(count(|operation| operation.source == ChainIndex(1)), 45_000.0);
     assert_near(count(Operation::should_revert), 90_000.0 * (0.2 * 0.15 + 0.025 * 0.05));
-    assert_near(extras.len(), 90_000.0 * 0.015);
+    assert_near(extra_count, 90_000.0 * 0.015);
     assert_eq!(
         count(|operation| operation.kind == OperationKind::MultiHop),
         count(|operation| operation.iter_hops().count() == 2)
@@ -85,11 +108,7 @@ fn the_reference_schedule_has_the_stated_rate_mix_and_skew() {
 #[test]
 fn arrival_processes_have_their_stated_shape() {
     let generate_times = |text: &str| {
-        let mut times_s = Vec::new();
-        arrival::generate_arrivals(&toml::from_str(text).unwrap(), 100.0, &mut derive_generator(1, "", ""), |time_s| {
-            times_s.push(time_s)
-        });
-        times_s
+        Vec::from_iter(arrival::iter_arrivals(&toml::from_str(text).unwrap(), 100.0, &mut derive_generator(1, "", "")))
     };
     let ramp = generate_times("process='poisson'\nrate_tps=[[10, 0], [30, 1000]]");
     assert_near(ramp.len(), 10_000.0);
@@ -105,4 +124,7 @@ fn arrival_processes_have_their_stated_shape() {
 
     let periodic = generate_times("process='periodic'\nbatch_size=2\nspread_ms=500\ninterval_s=2\nstart_s=1\nend_s=5");
     assert_eq!(periodic, [1.0, 1.25, 3.0, 3.25]);
+    let overlapping =
+        generate_times("process='periodic'\nbatch_size=2\nspread_ms=3000\ninterval_s=1\nstart_s=0\nend_s=3");
+    assert_eq!(overlapping, [0.0, 1.0, 1.5, 2.0, 2.5, 3.5]);
 }

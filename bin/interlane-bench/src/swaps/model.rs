@@ -21,17 +21,14 @@ pub struct SwapSummary {
     pub cross_rollup_count: u64,
     /// Token balances and pool reserves.
     pub compared_value_count: usize,
-    /// By transaction hash, the gas of the receipt in which the swap ran.
-    #[serde(skip)]
-    pub gas_used: HashMap<Hash, u64>,
 }
 
 /// The pools and token balances of all rollups.
 pub struct SwapModel<'a> {
     wallets: &'a Wallets,
-    operations: &'a [OperationRecord],
-    /// The operation index of each swap that has not run, by the hash of its transaction or the id of its message.
-    pending: HashMap<Hash, usize>,
+    /// Each swap that has not run, and whether a client saw it succeed, by the hash of its transaction or the id of
+    /// its message.
+    pending: HashMap<Hash, (Operation, bool)>,
     /// By chain, token and holder. A pool's balances are also its reserves.
     balances: HashMap<(ChainIndex, Address, Address), U256>,
     pools: Vec<(ChainIndex, u16)>,
@@ -40,7 +37,7 @@ pub struct SwapModel<'a> {
 
 impl<'a> SwapModel<'a> {
     /// Starts at the genesis of `rollup_count` rollups with `markets`.
-    pub fn new(markets: Markets, rollup_count: u16, wallets: &'a Wallets, operations: &'a [OperationRecord]) -> Self {
+    pub fn new(markets: Markets, rollup_count: u16, wallets: &'a Wallets) -> Self {
         let (mut balances, mut pools) = (HashMap::default(), Vec::new());
         for chain in (1..=rollup_count).map(ChainIndex) {
             for (pool_index, holders) in (0..=u16::MAX).zip(markets.iter_holders(wallets.list_addresses(chain))) {
@@ -51,22 +48,32 @@ impl<'a> SwapModel<'a> {
                 pools.push((chain, pool_index));
             }
         }
+        Self { wallets, pending: HashMap::default(), balances, pools, summary: SwapSummary::default() }
+    }
+
+    /// Adds the swaps among `operations`, before the blocks in which they run.
+    pub fn add_operations(&mut self, operations: &[OperationRecord]) {
         let find_receipt_hash = |entry: &OperationRecord| match entry.operation.recipient {
             Recipient::Swap(Swap { input_pool: Some(_), .. }) => Some(entry.transaction_hash),
             Recipient::Swap(_) => Some(entry.messages.first()?.id),
             _ => None,
         };
-        let pending = (0..).zip(operations).filter_map(|(index, entry)| Some((find_receipt_hash(entry)?, index)));
-        Self { wallets, operations, pending: pending.collect(), balances, pools, summary: SwapSummary::default() }
+        self.pending.extend(operations.iter().filter_map(|entry| {
+            Some((
+                find_receipt_hash(entry)?,
+                (entry.operation.clone(), entry.get_status() == OperationStatus::Succeeded),
+            ))
+        }));
     }
 
-    /// Applies the swaps that succeeded in `block`.
-    pub fn apply_block(&mut self, block: &ChainBlock) {
-        for receipt in block.receipts.iter().filter(|receipt| receipt.is_success) {
-            let Some(index) = self.pending.remove(&receipt.hash) else { continue };
-            self.summary.gas_used.insert(self.operations[index].transaction_hash, receipt.gas_used);
-            self.apply_swap(&self.operations[index].operation);
-        }
+    /// Applies the swaps that succeeded in `block`, and returns each with the gas of its receipt.
+    pub fn apply_block(&mut self, block: &ChainBlock) -> Vec<(Operation, u64)> {
+        let receipts = block.receipts.iter().filter(|receipt| receipt.is_success);
+        let swaps = Vec::from_iter(
+            receipts.filter_map(|receipt| Some((self.pending.remove(&receipt.hash)?.0, receipt.gas_used))),
+        );
+        swaps.iter().for_each(|(operation, _)| self.apply_swap(operation));
+        swaps
     }
 
     fn apply_swap(&mut self, operation: &Operation) {
@@ -131,8 +138,8 @@ impl<'a> SwapModel<'a> {
                     .add(Invariant::FinalBalances, format!("{subject}: expected {expected:?}, actual {actual:?}"));
             }
         }
-        for (hash, &index) in &self.pending {
-            if self.operations[index].get_status() == OperationStatus::Succeeded {
+        for (hash, &(_, is_reported_success)) in &self.pending {
+            if is_reported_success {
                 let description = format!("swap {hash} was reported as a success, and did not succeed in the replay");
                 violations.add(Invariant::FinalResultsPersist, description);
             }

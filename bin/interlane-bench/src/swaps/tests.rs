@@ -9,7 +9,7 @@ use super::SwapModel;
 use crate::cluster::genesis::build_allocation;
 use crate::fixture::{create_network_file, load_workload, resolve_operation};
 use crate::record::{Invariant, OperationRecord, Violations};
-use crate::schedule::{OperationKind, Schedule};
+use crate::schedule::{OperationKind, iter_schedule};
 use crate::signing::Signer;
 use crate::wallets::Wallets;
 
@@ -52,7 +52,7 @@ fn check_swaps(
     let genesis = ChainState::from_genesis(NetworkId::default(), &registry, chain, &allocation).unwrap();
 
     let (mut operations, mut batch) = (Vec::new(), PreparedBatch::default());
-    for operation in Schedule::generate(&workload, |_| true).unwrap().operations {
+    for operation in iter_schedule(&workload).unwrap().map(|entry| entry.unwrap().operation) {
         assert_eq!(operation.kind, OperationKind::Swap);
         let signed = signer.sign_operation(&operation, 0);
         batch.items.push(PreparedItem::Transaction(Transaction::recover(signed.bytes.0, chain).unwrap().into()));
@@ -65,12 +65,12 @@ fn check_swaps(
     assert!(block.receipts.len() > 50 && block.receipts.iter().all(|receipt| receipt.is_success));
 
     alter(&mut operations, &mut block.receipts);
-    let (mut model, mut violations) =
-        (SwapModel::new(workload.swaps.unwrap(), 1, &wallets, &operations), Violations::default());
-    model.apply_block(&block);
+    let (mut model, mut violations) = (SwapModel::new(workload.swaps.unwrap(), 1, &wallets), Violations::default());
+    model.add_operations(&operations);
+    let swaps = model.apply_block(&block);
     let summary = model.compare_states(|_| &executed.state, &mut violations);
     assert_eq!(summary.local_count, block.receipts.len() as u64);
-    assert!(summary.gas_used.values().all(|gas| (100_000..=200_000).contains(gas)), "{summary:?}");
+    assert!(swaps.iter().all(|(_, gas)| (100_000..=200_000).contains(gas)), "{swaps:?}");
     let mut invariants = Vec::from_iter(violations.iter_examples().map(|(invariant, _)| invariant));
     invariants.dedup();
     invariants
@@ -97,7 +97,7 @@ fn refuses_markets_that_cannot_serve_the_swaps() {
         ("streams.0.pool={dist='constant', value=3}", "pool always draws 3"),
     ] {
         let workload = load_workload("swaps", &[&ONLY_SWAPS[..], &[assignment]].concat());
-        let error = workload.and_then(|workload| Schedule::generate(&workload, |_| true)).unwrap_err();
+        let error = workload.and_then(|workload| iter_schedule(&workload)?.collect::<Result<Vec<_>, _>>()).unwrap_err();
         assert!(format!("{error:#}").contains(expected), "{error:#}");
     }
 }

@@ -1,19 +1,24 @@
 //! The balances and contract storage that follow from the outcomes that clients saw. It shares no code with execution.
 
 use std::fmt;
+use std::hash::BuildHasher;
 
+use anyhow::Result;
 use foldhash::HashMap;
 use interlane_primitives::{Address, AssetIndex, ChainIndex};
 use rayon::prelude::*;
 
 use crate::contract::iter_written_slots;
 use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
-use crate::record::{Invariant, OperationRecord, OperationStatus};
+use crate::record::{Invariant, OperationRecord, OperationStatus, RecordFile};
 use crate::schedule::{Operation, OperationKind, Recipient};
 use crate::signing::INVALID_RECIPIENT;
 use crate::swaps::market::QUOTE_TOKEN;
 use crate::wallets::{FEE_ALLOWANCE, ReservedWallet, Wallets};
 use crate::workload::Workload;
+
+/// The operations whose values are held in memory at once, at about 200 bytes each.
+const OPERATIONS_PER_PARTITION: usize = 16_000_000;
 
 /// One value of a chain's state.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -45,21 +50,36 @@ impl fmt::Display for StateKey {
 /// Every value that an operation could have changed, by chain index. It is `None` if that operation has no outcome.
 pub type ExpectedState = Vec<HashMap<StateKey, Option<i128>>>;
 
-/// Applies the outcomes of `operations` to the genesis and the history of `workload`.
+/// One of `count` disjoint sets that hold all keys.
+#[derive(Clone, Copy)]
+pub struct Partition {
+    pub index: u64,
+    pub count: u64,
+}
+
+impl Partition {
+    /// Returns the partitions for a record of `operation_count` operations.
+    pub fn iter_partitions(operation_count: usize) -> impl Iterator<Item = Self> {
+        let count = (operation_count / OPERATIONS_PER_PARTITION) as u64 + 1;
+        (0..count).map(move |index| Self { index, count })
+    }
+
+    fn contains(self, key: StateKey) -> bool {
+        foldhash::quality::FixedState::default().hash_one(key) % self.count == self.index
+    }
+}
+
+/// Applies the outcomes in `record` to the genesis and the history of `workload`, for the keys in `partition`.
 pub fn compute_expected_state(
     workload: &Workload,
     wallets: &Wallets,
     history: &HistoryPlan,
-    operations: &[OperationRecord],
-) -> ExpectedState {
-    let mut operations_by_chain = vec![Vec::new(); usize::from(workload.rollups.count) + 1];
-    for entry @ OperationRecord { operation, .. } in operations {
-        let chains = std::iter::once(operation.source).chain(operation.iter_hops().map(|(_, destination)| destination));
-        chains.for_each(|chain| operations_by_chain[usize::from(chain.0)].push(entry));
-    }
-    let compute_chain = |(chain, operations): (ChainIndex, Vec<&OperationRecord>)| {
+    record: &RecordFile,
+    partition: Partition,
+) -> Result<ExpectedState> {
+    let create_model = |chain| {
         let initial_balance = workload.wallets.initial_balance.into();
-        let mut model = Model { wallets, initial_balance, chain, values: HashMap::default() };
+        let mut model = Model { wallets, initial_balance, chain, partition, values: HashMap::default() };
         let overdraft_wallet = Recipient::Wallet(wallets.layout.get_reserved_index(ReservedWallet::Overdraft));
         model.change_balance(chain, overdraft_wallet, AssetIndex::NATIVE, Some(0));
         let create_key = |holder| StateKey::Balance { holder, asset: AssetIndex::NATIVE };
@@ -67,10 +87,21 @@ pub fn compute_expected_state(
         for (&(_, destination), &count) in &history.0 {
             model.change_value(destination, create_key(HISTORY_RECIPIENT), 0, Some(count.into()));
         }
-        operations.into_iter().for_each(|entry| model.apply_operation(entry));
-        model.values
+        model
     };
-    (0..=workload.rollups.count).into_par_iter().map(ChainIndex).zip(operations_by_chain).map(compute_chain).collect()
+    let mut models = Vec::from_iter((0..=workload.rollups.count).map(ChainIndex).map(create_model));
+    for chunk in record.iter_chunks() {
+        let (chunk, mut operations_by_chain) = (chunk?, vec![Vec::new(); models.len()]);
+        for entry @ OperationRecord { operation, .. } in &chunk.operations {
+            let chains =
+                [operation.source].into_iter().chain(operation.iter_hops().map(|(_, destination)| destination));
+            chains.for_each(|chain| operations_by_chain[usize::from(chain.0)].push(entry));
+        }
+        models.par_iter_mut().zip(operations_by_chain).for_each(|(model, operations)| {
+            operations.into_iter().for_each(|entry| model.apply_operation(entry));
+        });
+    }
+    Ok(models.into_iter().map(|model| model.values).collect())
 }
 
 /// The values of `chain`. Changes to other chains are ignored.
@@ -78,6 +109,7 @@ struct Model<'a> {
     wallets: &'a Wallets,
     initial_balance: i128,
     chain: ChainIndex,
+    partition: Partition,
     values: HashMap<StateKey, Option<i128>>,
 }
 
@@ -135,7 +167,7 @@ impl Model<'_> {
     }
 
     fn change_value(&mut self, chain: ChainIndex, key: StateKey, initial_value: i128, change: Option<i128>) {
-        if chain == self.chain {
+        if chain == self.chain && self.partition.contains(key) {
             let value = self.values.entry(key).or_insert(Some(initial_value));
             *value = value.zip(change).map(|(value, change)| value + change);
         }

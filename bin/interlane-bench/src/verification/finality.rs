@@ -3,7 +3,7 @@
 use foldhash::HashMap;
 use interlane_primitives::{ChainId, Height};
 
-use crate::record::{ClientRecord, Invariant, Violations};
+use crate::record::{FinalityClaim, Invariant, Violations};
 use crate::signing::Signer;
 
 /// Each rise of the finalized height, with the Unix time in milliseconds of the header that first stated it.
@@ -15,25 +15,32 @@ pub struct FinalityTimes(pub Vec<(Height, u64)>);
 /// Compares the clients' first report of each block with the finality of its commitment.
 pub(super) struct FinalityComparison {
     times: FinalityTimes,
+    latest_origin_ms: u64,
     /// The Unix time in milliseconds, moved later by the error that the clocks may have.
     report_times_ms: HashMap<(ChainId, u64), i64>,
 }
 
 impl FinalityComparison {
     /// `latest_origin_ms` is the latest reading of any validator's clock at the clients' time 0.
-    pub fn new(times: FinalityTimes, record: &ClientRecord, signer: &Signer, latest_origin_ms: u64) -> Self {
-        let mut report_times_ms = HashMap::default();
-        for claim in &record.finality_claims {
-            let time_ms = latest_origin_ms as i64 + claim.time_us.div_euclid(1000) + 1;
-            let first_ms = report_times_ms.entry((signer.get_chain_id(claim.chain), claim.number)).or_insert(time_ms);
-            *first_ms = time_ms.min(*first_ms);
+    pub fn new(times: FinalityTimes, latest_origin_ms: u64) -> Self {
+        Self { times, latest_origin_ms, report_times_ms: HashMap::default() }
+    }
+
+    /// Adds `claims`, which must precede their blocks.
+    pub fn add_claims(&mut self, claims: &[FinalityClaim], signer: &Signer) {
+        for claim in claims {
+            let time_ms = self.latest_origin_ms as i64 + claim.time_us.div_euclid(1000) + 1;
+            let block = (signer.get_chain_id(claim.chain), claim.number);
+            self.report_times_ms
+                .entry(block)
+                .and_modify(|first_ms| *first_ms = time_ms.min(*first_ms))
+                .or_insert(time_ms);
         }
-        Self { times, report_times_ms }
     }
 
     /// Checks block `number` of `chain`, which the base block at `height` committed.
-    pub fn compare_block(&self, chain: ChainId, number: u64, height: Height, violations: &mut Violations) {
-        let Some(&report_time_ms) = self.report_times_ms.get(&(chain, number)) else { return };
+    pub fn compare_block(&mut self, chain: ChainId, number: u64, height: Height, violations: &mut Violations) {
+        let Some(report_time_ms) = self.report_times_ms.remove(&(chain, number)) else { return };
         let index = self.times.0.partition_point(|&(finalized_height, _)| finalized_height < height);
         let problem = match self.times.0.get(index).map(|&(_, time_ms)| time_ms as i64 - report_time_ms) {
             Some(..=0) => return,

@@ -1,5 +1,6 @@
 //! Checks the ten invariants of `workloads/README.md` from the finalized log and the clients' record.
 
+mod comparison;
 mod expected_state;
 mod finality;
 mod outcomes;
@@ -8,15 +9,18 @@ mod replicas;
 #[cfg(test)]
 mod tests;
 
+use anyhow::Result;
 pub use finality::FinalityTimes;
 pub use replay::AuditSummary;
 
+use self::comparison::RecordIndex;
+use self::expected_state::{Partition, compute_expected_state};
 use self::finality::FinalityComparison;
 use crate::faults::BaseObserver;
 use crate::report::Measurements;
 use crate::scenario::Scenario;
 
-/// Adds every breach to the record of `measurements`. The log is replayed only if `should_audit`.
+/// Adds every breach to the totals of `measurements`. The log is replayed only if `should_audit`.
 ///
 /// `clock_error_ms` is how far a validator's clock can be ahead of a client's.
 pub async fn verify_run(
@@ -25,24 +29,32 @@ pub async fn verify_run(
     base: &BaseObserver,
     clock_error_ms: u64,
     should_audit: bool,
-) {
-    let Measurements { record, origin_unix_ms, .. } = measurements;
-    let Scenario { workload, signer, chains, history, .. } = scenario;
+) -> Result<()> {
+    let Measurements { totals, origin_unix_ms, .. } = measurements;
+    let Scenario { workload, signer, chains, history, record, .. } = scenario;
     eprintln!("comparing the clients' record with every endpoint");
-    record.violations.merge(outcomes::check_outcomes(signer, *origin_unix_ms, &record.operations));
-    let expected = expected_state::compute_expected_state(workload, signer.wallets, history, &record.operations);
-    measurements.unresponsive.extend(replicas::check_replicas(chains, signer, &expected, record).await);
+    let mut index = RecordIndex::default();
+    for chunk in record.iter_chunks() {
+        let chunk = chunk?;
+        totals.violations.merge(outcomes::check_outcomes(signer, *origin_unix_ms, &chunk.operations));
+        index.add_chunk(chunk, signer);
+    }
+    let mut expected_parts = Partition::iter_partitions(index.operation_count)
+        .map(|partition| compute_expected_state(workload, signer.wallets, history, record, partition));
+    let sample = expected_parts.next().expect("there is at least one partition")?;
+    measurements
+        .unresponsive
+        .extend(replicas::check_replicas(chains, signer, &sample, &index.last_blocks, totals).await);
     if should_audit {
         eprintln!("replaying the finalized log");
-        let finality = FinalityComparison::new(
-            base.fetch_finality_times().await,
-            record,
-            signer,
-            *origin_unix_ms + clock_error_ms,
-        );
-        match replay::audit_record(scenario, *origin_unix_ms, &expected, &finality, record).await {
+        let finality = FinalityComparison::new(base.fetch_finality_times().await, *origin_unix_ms + clock_error_ms);
+        let expected_parts = [Ok(sample)].into_iter().chain(expected_parts);
+        match replay::audit_record(scenario, *origin_unix_ms, index, expected_parts, finality, &mut totals.violations)
+            .await
+        {
             Ok(summary) => measurements.audit = Some(summary),
-            Err(error) => measurements.notes.push(format!("the audit stopped: {error}")),
+            Err(error) => measurements.notes.push(format!("the audit stopped: {error:#}")),
         }
     }
+    Ok(())
 }

@@ -5,21 +5,22 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use alloy_primitives::U256;
+use anyhow::Result;
 use foldhash::HashMap;
 use interlane_audit::{AuditError, AuditReport, Auditor, Promise, Replayer};
-use interlane_execution::{ChainBlock, Origin};
+use interlane_execution::ChainBlock;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainIndex, Hash, MessageId, ReturnReason};
+use interlane_primitives::{ChainId, ChainIndex, Hash, Height};
 use interlane_runtime::Runtime;
 use rayon::prelude::*;
 use serde::Serialize;
 
+use super::comparison::{RecordComparison, RecordIndex};
 use super::expected_state::{ExpectedState, StateKey};
 use super::finality::FinalityComparison;
 use crate::cluster::genesis::build_allocation;
-use crate::record::{ClientRecord, DeliveryOutcome, Invariant, MessageRecord, OperationRecord, Violations};
+use crate::record::{Invariant, RecordChunk, Violations};
 use crate::scenario::Scenario;
-use crate::signing::Signer;
 use crate::swaps::{SwapModel, SwapSummary};
 
 /// What a finished audit covered.
@@ -48,18 +49,24 @@ impl AuditSummary {
     }
 }
 
-/// Replays the log up to its finalized head, and adds every breach to `record`. A broken promise ends the replay.
-pub async fn audit_record(
+/// Replays the log up to its finalized head, and adds every breach to `violations`. A broken promise ends the replay.
+pub(super) async fn audit_record(
     scenario: &Scenario<'_>,
     origin_unix_ms: u64,
-    expected: &ExpectedState,
-    finality: &FinalityComparison,
-    record: &mut ClientRecord,
-) -> Result<AuditSummary, AuditError> {
-    let mut comparison = RecordComparison::new(record, &scenario.signer);
-    let result = replay_log(scenario, origin_unix_ms, expected, finality, &record.operations, &mut comparison).await;
-    let mut violations = comparison.violations;
-    if let Err(AuditError::Violation(violation)) = &result {
+    mut index: RecordIndex,
+    expected_parts: impl Iterator<Item = Result<ExpectedState>>,
+    finality: FinalityComparison,
+    violations: &mut Violations,
+) -> Result<AuditSummary> {
+    let Scenario { workload, signer, .. } = scenario;
+    let unclaimed = std::mem::take(&mut index.unclaimed);
+    let swaps = workload.swaps.map(|markets| SwapModel::new(markets, workload.rollups.count, signer.wallets));
+    let (comparison, replayed_swaps) = Default::default();
+    let mut checks = ReplayChecks { scenario, index, comparison, finality, swaps, replayed_swaps };
+    checks.add_chunk(unclaimed);
+    let result = replay_log(origin_unix_ms, expected_parts, &mut checks).await;
+    violations.merge(checks.comparison.violations);
+    if let Some(AuditError::Violation(violation)) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
         let invariant = match violation.promise {
             Promise::OneOutcome => Invariant::SingleOutcome,
             Promise::ProvedOnce => Invariant::SentUnderFinalRoot,
@@ -70,19 +77,55 @@ pub async fn audit_record(
         };
         violations.add(invariant, violation.to_string());
     }
-    record.violations.merge(violations);
     result
 }
 
+/// Everything that is compared with the replayed blocks.
+struct ReplayChecks<'a> {
+    scenario: &'a Scenario<'a>,
+    index: RecordIndex,
+    comparison: RecordComparison,
+    finality: FinalityComparison,
+    swaps: Option<SwapModel<'a>>,
+    /// Not yet in the record.
+    replayed_swaps: RecordChunk,
+}
+
+impl ReplayChecks<'_> {
+    fn add_chunk(&mut self, chunk: RecordChunk) {
+        self.comparison.add_chunk(&chunk, &self.scenario.signer);
+        self.finality.add_claims(&chunk.finality_claims, &self.scenario.signer);
+        self.swaps.iter_mut().for_each(|swaps| swaps.add_operations(&chunk.operations));
+    }
+
+    /// Checks `block`, which the base block at `height` committed.
+    fn check_block(&mut self, block: &ChainBlock, height: Height) -> Result<()> {
+        let (chain, number, record) = (block.header.chain, block.header.number, &self.scenario.record);
+        for chunk_index in self.index.take_chunk_indexes(Some((chain, number))) {
+            self.add_chunk(RecordIndex::read_claims(record, chunk_index)?);
+        }
+        self.comparison.compare_block(block);
+        self.finality.compare_block(chain, number, height, &mut self.comparison.violations);
+        self.replayed_swaps.swaps.extend(self.swaps.iter_mut().flat_map(|swaps| swaps.apply_block(block)));
+        self.replayed_swaps.take_if_full().map_or(Ok(()), |chunk| record.append_chunk(&chunk))
+    }
+
+    /// Checks the claims that no block has confirmed.
+    fn finish_blocks(&mut self) -> Result<()> {
+        for chunk_index in self.index.take_chunk_indexes(None) {
+            self.add_chunk(RecordIndex::read_claims(&self.scenario.record, chunk_index)?);
+        }
+        self.comparison.check_nothing_lost();
+        self.scenario.record.append_chunk(&self.replayed_swaps)
+    }
+}
+
 async fn replay_log(
-    scenario: &Scenario<'_>,
     origin_unix_ms: u64,
-    expected: &ExpectedState,
-    finality: &FinalityComparison,
-    operations: &[OperationRecord],
-    comparison: &mut RecordComparison<'_>,
-) -> Result<AuditSummary, AuditError> {
-    let start = Instant::now();
+    expected_parts: impl Iterator<Item = Result<ExpectedState>>,
+    checks: &mut ReplayChecks<'_>,
+) -> Result<AuditSummary> {
+    let (start, scenario) = (Instant::now(), checks.scenario);
     let genesis = &scenario.signer.network.genesis;
     let chains = Vec::from_iter(genesis.registry.iter_chains()).into_par_iter();
     let allocations: HashMap<_, _> = chains
@@ -95,38 +138,38 @@ async fn replay_log(
         Auditor::new(&Network::from_genesis(&Runtime::without_storage(), genesis, None), genesis, load_allocation)
             .await?;
 
-    let (workload, wallets) = (scenario.workload, scenario.signer.wallets);
-    let mut swaps = workload.swaps.map(|markets| SwapModel::new(markets, workload.rollups.count, wallets, operations));
-    let mut base_blocks = Vec::new();
+    let (mut base_blocks, mut result) = (Vec::new(), Ok(()));
     let finalized_height = auditor.fetch_finalized_height().await?;
     let replay = auditor.advance_to(finalized_height, |height| {
         base_blocks.push(((height.base.header.timestamp_ms as i64 - origin_unix_ms as i64) * 1000, height.log_bytes));
-        for block in &height.blocks {
-            comparison.compare_block(block);
-            swaps.iter_mut().for_each(|swaps| swaps.apply_block(block));
-            let (header, violations) = (&block.header, &mut comparison.violations);
-            finality.compare_block(header.chain, header.number, height.base.header.height, violations);
+        if result.is_ok() {
+            result = height.blocks.iter().try_for_each(|block| checks.check_block(block, height.base.header.height));
         }
     });
     let auditor = replay.await?;
-    let replayer = auditor.replayer();
-    comparison.check_nothing_lost();
-    let chains = expected
-        .par_iter()
-        .enumerate()
-        .map(|(index, values)| compare_state(replayer, scenario.signer.get_chain_id(ChainIndex(index as u16)), values));
-    chains.collect::<Vec<_>>().into_iter().for_each(|violations| comparison.violations.merge(violations));
+    result?;
+    checks.finish_blocks()?;
+
+    let (replayer, violations) = (auditor.replayer(), &mut checks.comparison.violations);
+    let (mut compared_value_count, mut skipped_value_count) = (0, 0);
+    for expected in expected_parts {
+        let expected = expected?;
+        let chains = expected.par_iter().enumerate().map(|(index, values)| {
+            compare_state(replayer, scenario.signer.get_chain_id(ChainIndex(index as u16)), values)
+        });
+        chains.collect::<Vec<_>>().into_iter().for_each(|found| violations.merge(found));
+        let iter_values = || expected.iter().flat_map(HashMap::values);
+        compared_value_count += iter_values().filter(|value| value.is_some()).count();
+        skipped_value_count += iter_values().filter(|value| value.is_none()).count();
+    }
     let get_state =
         |chain| replayer.get_state(scenario.signer.get_chain_id(chain)).expect("the chain is in the genesis");
-    let swaps = swaps.map(|swaps| swaps.compare_states(get_state, &mut comparison.violations));
-
-    let count_values =
-        |is_known| expected.iter().flat_map(HashMap::values).filter(|value| value.is_some() == is_known).count();
+    let swaps = checks.swaps.take().map(|swaps| swaps.compare_states(get_state, violations));
     Ok(AuditSummary {
         replay: replayer.compute_report()?,
-        compared_value_count: count_values(true),
-        skipped_value_count: count_values(false),
-        unreported_operation_count: comparison.unreported_operation_count,
+        compared_value_count,
+        skipped_value_count,
+        unreported_operation_count: checks.comparison.unreported_operation_count,
         swaps,
         base_blocks,
         duration_s: start.elapsed().as_secs_f64(),
@@ -147,110 +190,4 @@ fn compare_state(replayer: &Replayer, chain: ChainId, values: &HashMap<StateKey,
         }
     }
     violations
-}
-
-/// What clients were told. Entries are marked or removed as the replay confirms them.
-pub(super) struct RecordComparison<'a> {
-    /// Each operation, and whether the replay has executed it.
-    operations: HashMap<&'a Hash, (&'a OperationRecord, bool)>,
-    invalid_hashes: foldhash::HashSet<Hash>,
-    unconfirmed_blocks: HashMap<(ChainId, u64), Hash>,
-    unconfirmed_deliveries: HashMap<MessageId, DeliveryOutcome>,
-    unconfirmed_returns: foldhash::HashSet<MessageId>,
-    unreported_operation_count: u64,
-    pub(super) violations: Violations,
-}
-
-impl<'a> RecordComparison<'a> {
-    pub(super) fn new(record: &'a ClientRecord, signer: &Signer) -> Self {
-        let iter_messages = || record.operations.iter().flat_map(|entry| &entry.messages);
-        let get_outcome = |message: &MessageRecord| Some((message.id, message.delivery?.outcome));
-        Self {
-            operations: record.operations.iter().map(|entry| (&entry.transaction_hash, (entry, false))).collect(),
-            invalid_hashes: record.invalid_hashes.iter().copied().collect(),
-            unconfirmed_blocks: record
-                .blocks
-                .iter()
-                .map(|block| ((signer.get_chain_id(block.chain), block.number), block.hash))
-                .collect(),
-            unconfirmed_deliveries: iter_messages().filter_map(get_outcome).collect(),
-            unconfirmed_returns: iter_messages()
-                .filter(|message| message.return_time_us.is_some())
-                .map(|message| message.id)
-                .collect(),
-            unreported_operation_count: 0,
-            violations: Violations::default(),
-        }
-    }
-
-    pub(super) fn compare_block(&mut self, block: &ChainBlock) {
-        let (chain, number) = (block.header.chain, block.header.number);
-        let reported_hash = self.unconfirmed_blocks.remove(&(chain, number));
-        self.compare_result(format_args!("block {number} of chain {chain}"), reported_hash, block.hash);
-        for receipt in &block.receipts {
-            match &receipt.origin {
-                Origin::Transaction(_) => {
-                    self.compare_transaction(receipt.hash, number, receipt.is_success, receipt.gas_used)
-                }
-                Origin::Message { id, return_reason, .. } => {
-                    let outcome = match return_reason {
-                        None => DeliveryOutcome::Executed,
-                        Some(ReturnReason::Reverted) => DeliveryOutcome::Reverted,
-                        Some(ReturnReason::Expired) => DeliveryOutcome::Expired,
-                    };
-                    let reported_outcome = self.unconfirmed_deliveries.remove(id);
-                    self.compare_result(format_args!("message {id}"), reported_outcome, outcome);
-                }
-                Origin::Return { entry, .. } => drop(self.unconfirmed_returns.remove(&entry.message_id)),
-                Origin::Issuance(_) => {}
-            }
-        }
-    }
-
-    pub(super) fn compare_transaction(&mut self, hash: Hash, block_number: u64, is_success: bool, gas_used: u64) {
-        let Some((entry, is_executed)) = self.operations.get_mut(&hash) else {
-            if is_success && self.invalid_hashes.contains(&hash) {
-                self.violations
-                    .add(Invariant::InvalidSubmissionsMoveNoFunds, format!("invalid transaction {hash} succeeded"));
-            }
-            return;
-        };
-        if std::mem::replace(is_executed, true) {
-            return self
-                .violations
-                .add(Invariant::InvalidSubmissionsMoveNoFunds, format!("transaction {hash} executed twice"));
-        }
-        let reported =
-            entry.receipt.map(|receipt| (receipt.block_number, receipt.is_success, u64::from(receipt.gas_used)));
-        self.unreported_operation_count += u64::from(reported.is_none());
-        self.compare_result(format_args!("transaction {hash}"), reported, (block_number, is_success, gas_used));
-    }
-
-    /// Reports everything that a client saw as final and the whole replay did not contain.
-    pub(super) fn check_nothing_lost(&mut self) {
-        let operations =
-            self.operations.iter().filter(|(_, (entry, is_executed))| entry.receipt.is_some() && !is_executed);
-        let operations = operations.map(|(hash, _)| format!("transaction {hash}"));
-        let blocks = self.unconfirmed_blocks.keys().map(|(chain, number)| format!("block {number} of chain {chain}"));
-        let deliveries = self.unconfirmed_deliveries.keys().map(|id| format!("the outcome of message {id}"));
-        let returns = self.unconfirmed_returns.iter().map(|id| format!("the return of message {id}"));
-        for subject in blocks.chain(operations).chain(deliveries).chain(returns) {
-            self.violations
-                .add(Invariant::FinalResultsPersist, format!("{subject} was reported as final and is not in the log"));
-        }
-    }
-
-    fn compare_result<T: PartialEq + std::fmt::Debug>(
-        &mut self,
-        subject: std::fmt::Arguments,
-        reported: Option<T>,
-        replayed: T,
-    ) {
-        if let Some(reported) = reported.filter(|reported| *reported != replayed) {
-            self.violations.add(
-                Invariant::FinalResultsPersist,
-                format!("{subject} was reported as {reported:?}, and replays as {replayed:?}"),
-            );
-        }
-    }
 }

@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 use alloy_primitives::{Bytes, U64, U256};
 use alloy_sol_types::SolCall;
 use anyhow::{Result, ensure};
+use foldhash::HashMap;
 use futures::{FutureExt, StreamExt};
 use interlane_execution::abi::IERC20;
-use interlane_primitives::{AssetIndex, Hash};
+use interlane_primitives::{AssetIndex, ChainIndex, Hash};
 use interlane_rpc_types::{ErrorCode, NodeStatus};
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::ClientT;
@@ -19,7 +20,7 @@ use serde::de::DeserializeOwned;
 
 use super::expected_state::{ExpectedState, StateKey};
 use crate::load::endpoints::{ChainEndpoints, connect_websocket};
-use crate::record::{BlockRecord, ClientRecord, Invariant, Violations};
+use crate::record::{BlockRecord, ClientTotals, Invariant, Violations};
 use crate::signing::Signer;
 
 /// Values that one replica of every chain is asked for, in all.
@@ -28,19 +29,16 @@ const MAX_CONCURRENT_ENDPOINTS: usize = 64;
 const ENDPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
-/// Adds each difference to the violations of `record`, and describes each endpoint that did not answer in time.
+/// Adds each difference to the violations of `totals`, and describes each endpoint that did not answer in time.
 pub async fn check_replicas(
     chains: &[Arc<ChainEndpoints>],
     signer: &Signer<'_>,
     expected: &ExpectedState,
-    record: &mut ClientRecord,
+    last_blocks: &HashMap<ChainIndex, BlockRecord>,
+    totals: &mut ClientTotals,
 ) -> Vec<String> {
-    let mut last_blocks = vec![None::<BlockRecord>; chains.len()];
-    for &block in &record.blocks {
-        let last_block = &mut last_blocks[usize::from(block.chain.0)];
-        *last_block = last_block.filter(|last_block| last_block.number > block.number).or(Some(block));
-    }
-    let checks = last_blocks.into_iter().enumerate().flat_map(|(chain_index, block)| {
+    let checks = (0..chains.len()).flat_map(|chain_index| {
+        let block = last_blocks.get(&ChainIndex(chain_index as u16)).copied();
         let values = expected[chain_index]
             .iter()
             .filter_map(|(&key, &value)| Some((key, value?)))
@@ -55,8 +53,8 @@ pub async fn check_replicas(
     while let Some((url, result)) = results.next().await {
         match result {
             Ok(violations) => {
-                record.violations.merge(violations);
-                record.counters.add("endpoints_compared", 1);
+                totals.violations.merge(violations);
+                totals.counters.add("endpoints_compared", 1);
             }
             Err(error) => uncompared.push(format!("{url} was not compared: {error}")),
         }

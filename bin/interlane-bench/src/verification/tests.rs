@@ -1,18 +1,18 @@
 //! Plants a breach for each check that rests on the clients' record.
 
 use interlane_execution::{BlockHeader, ChainBlock};
-use interlane_primitives::{AssetIndex, ChainIndex, Hash};
+use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash};
 
-use super::expected_state::{StateKey, compute_expected_state};
+use super::comparison::{RecordComparison, RecordIndex};
+use super::expected_state::{Partition, StateKey, compute_expected_state};
 use super::finality::{FinalityComparison, FinalityTimes};
 use super::outcomes::check_outcomes;
-use super::replay::RecordComparison;
 use super::replicas::check_replicas;
-use crate::fixture::{create_network_file, create_payment, load_workload, resolve_operation};
+use crate::fixture::{create_network_file, create_payment, create_record, load_workload, resolve_operation};
 use crate::load::endpoints::ChainEndpoints;
 use crate::load::history::HistoryPlan;
 use crate::record::DeliveryOutcome::{Executed, Expired, Reverted};
-use crate::record::{BlockRecord, ClientRecord, FinalityClaim, Invariant, OperationRecord, Violations};
+use crate::record::{BlockRecord, ClientTotals, FinalityClaim, Invariant, OperationRecord, RecordChunk, Violations};
 use crate::schedule::{Call, OperationKind, Recipient};
 use crate::signing::Signer;
 use crate::wallets::{FEE_ALLOWANCE, Wallets};
@@ -56,10 +56,14 @@ fn reports_lost_changed_repeated_and_invalid_transactions() {
         let (entry, invalid_hash) = (resolve_operation(create_payment(0), 1, &[]), Hash::repeat_byte(9));
         let hash = entry.transaction_hash;
         let record =
-            ClientRecord { operations: vec![entry], invalid_hashes: vec![invalid_hash], ..ClientRecord::default() };
+            RecordChunk { operations: vec![entry], invalid_hashes: vec![invalid_hash], ..RecordChunk::default() };
         let replay = |transactions: &[(Hash, bool)]| {
-            let mut comparison = RecordComparison::new(&record, signer);
-            transactions.iter().for_each(|&(hash, is_success)| comparison.compare_transaction(hash, 1, is_success, 7));
+            let mut comparison = RecordComparison::default();
+            comparison.add_chunk(&record, signer);
+            for &(hash, is_success) in transactions {
+                comparison.check_nonce(hash, ChainId(1), Address::from_word(hash), 0);
+                comparison.compare_transaction(hash, 1, is_success, 7);
+            }
             comparison.check_nothing_lost();
             list_invariants(&comparison.violations)
         };
@@ -75,12 +79,13 @@ fn reports_lost_changed_repeated_and_invalid_transactions() {
 fn reports_a_changed_block_and_outcomes_that_are_not_in_the_log() {
     run_with_signer(|_, signer| {
         let blocks = vec![BlockRecord { chain: ChainIndex(1), number: 1, hash: Hash::repeat_byte(1) }];
-        let record = ClientRecord {
+        let record = RecordChunk {
             blocks,
             operations: vec![resolve_operation(create_payment(0), 1, &[Reverted])],
-            ..ClientRecord::default()
+            ..RecordChunk::default()
         };
-        let mut comparison = RecordComparison::new(&record, signer);
+        let mut comparison = RecordComparison::default();
+        comparison.add_chunk(&record, signer);
         let header = BlockHeader { chain: signer.get_chain_id(ChainIndex(1)), number: 1, ..BlockHeader::default() };
         comparison.compare_block(&ChainBlock {
             header,
@@ -91,6 +96,29 @@ fn reports_a_changed_block_and_outcomes_that_are_not_in_the_log() {
         assert_eq!(comparison.violations.count(), 1);
         comparison.check_nothing_lost();
         assert_eq!(list_invariants(&comparison.violations), [Invariant::FinalResultsPersist; 4]);
+    });
+}
+
+#[test]
+fn each_chunk_is_loaded_once_before_the_first_block_that_it_names() {
+    run_with_signer(|_, signer| {
+        let create_entry = |block_number| {
+            let mut entry = resolve_operation(create_payment(0), 1, &[Executed]);
+            entry.receipt.as_mut().unwrap().block_number = block_number;
+            entry
+        };
+        let finality_claims = vec![FinalityClaim { chain: ChainIndex(1), number: 2, time_us: 0 }];
+        let mut index = RecordIndex::default();
+        for chunk in [
+            RecordChunk { operations: vec![create_entry(3), create_entry(1), create_payment(0)], ..Default::default() },
+            RecordChunk { operations: vec![create_entry(3)], finality_claims, ..Default::default() },
+            RecordChunk { operations: vec![create_entry(9)], ..Default::default() },
+        ] {
+            index.add_chunk(chunk, signer);
+        }
+        let blocks = [1, 2, 3].map(|number| Some((signer.get_chain_id(ChainIndex(1)), number)));
+        assert_eq!(blocks.map(|block| index.take_chunk_indexes(block)), [vec![0], vec![1], vec![]]);
+        assert_eq!((index.take_chunk_indexes(None), index.unclaimed.operations.len()), (vec![2], 1));
     });
 }
 
@@ -106,7 +134,14 @@ fn expected_balances_follow_the_value_along_its_route() {
             [sender, contract].map(|holder| StateKey::Balance { holder, asset: AssetIndex::NATIVE });
         let compute_values = |outcomes: &[_]| {
             let operations = [resolve_operation(entry.clone(), 1, outcomes)];
-            let state = compute_expected_state(workload, wallets, &HistoryPlan::default(), &operations);
+            let (record, mut state) = (create_record(&operations), vec![foldhash::HashMap::default(); 4]);
+            for partition in (0..3).map(|index| Partition { index, count: 3 }) {
+                let part =
+                    compute_expected_state(workload, wallets, &HistoryPlan::default(), &record, partition).unwrap();
+                for (values, part) in state.iter_mut().zip(part) {
+                    part.into_iter().for_each(|(key, value)| assert_eq!(values.insert(key, value), None));
+                }
+            }
             [
                 state[1][&sender],
                 state[3][&sender],
@@ -127,10 +162,10 @@ fn reports_a_result_that_precedes_its_finality() {
     run_with_signer(|_, signer| {
         let create_claim =
             |number, time_ms: i64| FinalityClaim { chain: ChainIndex(1), number, time_us: time_ms * 1000 };
-        let finality_claims = vec![create_claim(1, 400), create_claim(1, 250), create_claim(2, 300)];
-        let record = ClientRecord { finality_claims, ..ClientRecord::default() };
-        let comparison = FinalityComparison::new(FinalityTimes(vec![(5, 1250), (8, 1300)]), &record, signer, 1000);
+        let finality_claims = [create_claim(1, 400), create_claim(1, 250), create_claim(2, 300)];
         let count_violations = |number, height| {
+            let mut comparison = FinalityComparison::new(FinalityTimes(vec![(5, 1250), (8, 1300)]), 1000);
+            comparison.add_claims(&finality_claims, signer);
             let mut violations = Violations::default();
             comparison.compare_block(signer.get_chain_id(ChainIndex(1)), number, height, &mut violations);
             violations.count()
@@ -148,6 +183,8 @@ async fn an_endpoint_that_never_responds_is_listed_even_if_its_chain_was_idle() 
     let url = format!("http://{}", listener.local_addr().unwrap());
     let chains =
         [ChainEndpoints::new(ChainIndex(0), signer.get_chain_id(ChainIndex(0)), std::slice::from_ref(&url)).into()];
-    let uncompared = check_replicas(&chains, &signer, &vec![Default::default()], &mut ClientRecord::default()).await;
+    let uncompared =
+        check_replicas(&chains, &signer, &vec![Default::default()], &Default::default(), &mut ClientTotals::default())
+            .await;
     assert!(matches!(&uncompared[..], [description] if description.contains(&url)), "{uncompared:?}");
 }
