@@ -65,3 +65,29 @@ the largest double.
   charged to the network. It now runs on a blocking thread.
 - The search for free ports assumed that ephemeral ports start at 32,768. On virtual machines where they start at 16,384,
   10 of 55 starts lost a port to an outgoing connection. It now reads the kernel's range.
+
+## An hour of load
+
+The runner held the schedule, every signed transaction and every result until the end: about 500 bytes for each operation, and
+more during the audit. An hour of the reference load is 108 million operations, or over 50 GiB by that estimate.
+
+| Part | Options | Choice |
+|---|---|---|
+| Schedule | A new generator for each second; the same draws, lazily | The same draws. A stream first draws all its times and then its operations from one generator, so a copy of it runs ahead through the times. A seed keeps its schedule: the counts of a run of 1.26 million operations equal the earlier runner's |
+| Signing | All during the run, which takes a core for 30,000 tx/s from the nodes; all before, into a file of 22 GB an hour | The first 16 million before, which covers every run of a minute, and the rest during it |
+| Results | Checks that consume each result at once; a file | A file. The audit needs the results again after the run, and client machines must send theirs to one. An operation stays in memory 15 s after its outcome, for its duplicate and for late responses |
+| Comparing with the replay | Loading results by the blocks' time, which a clock fault breaks; an external join, with a second file | Each chunk of the file is loaded just before the first block that it names. A false block number then looks like a lost transaction, which is also a violation |
+| A transaction that executes twice | Remembering every hash | The last nonce of each sender, which also covers transactions that no client sent |
+| Expected balances | A sample of the keys | Every key, in one pass over the file for each 16 million operations |
+| Percentiles | Every value; a histogram of three digits, whose steps of 1% are too coarse for limits such as 1,000 ms | 12 bits of the mantissa, rounded up |
+
+With lanvale.toml at 18,000 tx/s on 12 cores, one run each, the earlier runner's memory rose from 750 to 970 MiB during the load, and this one's
+fell from 820 to 610 as it used its signed transactions. It took 0.82 cores against 0.74, and the audit 11.6 s against 10.5. The peak of both, 4.2 to 4.3 GiB,
+is the audit's copy of the states.
+
+What still grows with the length: the histograms of each second, the hashes of invalid transactions, 16 bytes for each base block, and every
+operation that never got a receipt.
+
+Client machines used to take whole rollups, so one of them sent the busiest rollup's half of the load from one address. Spreading every rollup over
+all clients would make each follow every transaction's outcome. So the chains are laid out on a line by their share of the schedule, each client
+takes an equal length, and a chain that spans several is divided by wallet.
