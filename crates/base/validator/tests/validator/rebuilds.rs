@@ -176,7 +176,8 @@ fn validator_resumes_a_halted_log_from_the_snapshot_that_only_one_peer_has() {
         let mut cluster = halt_with_unequal_pruning(&simulation).await;
         cluster.hides_floor = hides_floor;
         let expected_height = cluster.call(1, &GetBaseStatus).await.unwrap().earliest_height;
-        restart_validator(&mut cluster, 2, Some(1)).await;
+        // A shorter retention would let it prune up to the floor at once.
+        restart_validator(&mut cluster, 2, Some(3_600_000)).await;
         assert_holds_blocks_from(&cluster, 2, expected_height).await;
     });
 }
@@ -205,6 +206,9 @@ async fn force_rejoin_with_one_current_survivor(
     while cluster.call(2, &GetBaseStatus).await.unwrap().earliest_height < stop_height + 1500 {
         cluster.finalize_blocks(256).await;
     }
+    // The floor then stays where it is after the rejoin.
+    cluster.set_max_archived_height(0);
+    cluster.finalize_blocks(60).await;
     HOSTS.iter().for_each(|host| simulation.kill_process(host));
     for host in &HOSTS[..2] {
         simulation.wipe_disk(host);
