@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{NodeId, codec};
-use interlane_wire::{Method, base, log, rollup, sequencer, storage};
+use interlane_wire::{Method, base, log, rollup, sequencer, snapshot, storage};
 use rand::Rng;
 
 use crate::{Liar, Lie};
@@ -35,7 +35,8 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<rollup::SubscribeChannels>,
         corrupt_method::<rollup::GetChannels>,
         corrupt_method::<rollup::GetDeliveries>,
-        corrupt_method::<rollup::SubscribeSnapshot>,
+        corrupt_method::<snapshot::GetManifest>,
+        corrupt_method::<snapshot::GetSnapshotPart>,
         corrupt_method::<sequencer::SubmitTransactions>,
         corrupt_method::<sequencer::SubscribeSequencer>,
         corrupt_method::<sequencer::ShareCertificates>,

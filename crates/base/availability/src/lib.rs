@@ -17,6 +17,7 @@ mod progress;
 mod repair;
 mod retention;
 mod server;
+mod snapshot_pull;
 mod snapshot_repair;
 mod snapshot_store;
 mod unexpired_batches;
@@ -112,6 +113,8 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(retention::follow_floor(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
     runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
+    interlane_snapshot::serve_snapshots(network, node.certified.clone());
+    runtime.spawn(snapshot_pull::pull_snapshots(node.clone()));
     corruption::start_scans(&node);
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));

@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Inclusion, IndexSubtree, QueueId,
+    BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree,
+    QueueId,
 };
 
 use crate::Refusal;
@@ -14,9 +15,10 @@ crate::define_methods! {
     400: SubscribeChannels => ChannelsUpdate,
     401: GetChannels => ChannelProofs,
     402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
-    403: SubscribeSnapshot => Bytes,
     404: GetOlderEntries => Option<Bytes>,
     405: GetOlderBlocks => Bytes,
+    406: GetHistoryStatus => HistoryStatus,
+    407: GetBlockSummaries => Vec<BlockSummary>,
     420: GetOutcomes => ChannelOutcomes,
     421: GetOutcomeProof => Bytes,
 }
@@ -90,6 +92,42 @@ pub struct GetOlderBlocks {
     pub part_index: u8,
 }
 
+/// Call, from registered nodes only: whether the node has the history of `chain` that a caller with `retention_ms` keeps.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetHistoryStatus {
+    pub chain: ChainId,
+    pub retention_ms: u64,
+}
+
+/// The response to [`GetHistoryStatus`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HistoryStatus {
+    /// It has all of it that a replay could restore.
+    Complete,
+    /// Its own retention is shorter.
+    Pruned,
+    /// It is still restoring what its snapshot skipped.
+    Backfilling,
+}
+
+/// Call, from registered nodes only: up to `count` of the retained blocks of `chain` below the number `end`, newest first.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct GetBlockSummaries {
+    pub chain: ChainId,
+    pub end: u64,
+    pub count: u32,
+    pub includes_details: bool,
+}
+
+/// What the hash of a block may not cover.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct BlockSummary {
+    /// The state root, and the base block that accepted it.
+    pub commitment: Option<(Hash, Height)>,
+    /// The hash of the receipts' details, if it was requested.
+    pub details: Option<Hash>,
+}
+
 /// Call: what `destination` has done with the messages of `source`, as of the finalized `header` or a later one.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct GetOutcomes {
@@ -132,7 +170,3 @@ pub struct QueueRange {
     pub start: u64,
     pub end: u64,
 }
-
-/// Subscription: the chunks of a snapshot of the chain's newest stored state. Only replicas serve unregistered nodes.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct SubscribeSnapshot(pub ChainId);

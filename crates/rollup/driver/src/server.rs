@@ -29,7 +29,7 @@ const MAX_DELIVERY_JOBS: usize = 32;
 
 pub(crate) fn register_handlers(node: &Arc<Node>) {
     crate::remote_outcomes::register_handler(node);
-    crate::snapshot::serve_older_history(node);
+    crate::chain::register_backfill_handlers(node);
     let server = node.clone();
     node.context
         .network
@@ -41,10 +41,7 @@ pub(crate) fn register_handlers(node: &Arc<Node>) {
     node.context
         .network
         .serve_calls(move |peer, request| build_deliveries(server.clone(), permits.clone(), peer, request));
-    let server = node.clone();
-    node.context.network.serve_subscriptions(move |peer, request, publisher| {
-        crate::snapshot::publish_snapshot(server.clone(), peer, request, publisher)
-    });
+    crate::snapshot::serve_exports(node);
 }
 
 impl Node {
