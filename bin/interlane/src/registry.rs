@@ -63,7 +63,7 @@ pub async fn retry_fetch<T>(fetch: impl AsyncFn() -> Result<T, FetchError>) -> R
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
     let validators = Validators::new(&file)?;
-    let registry = validators.fetch_state().await?.registry;
+    let FinalizedState { header, registry, .. } = validators.fetch_state().await?;
     if args.update {
         let NetworkFile { mut base, mut rollups, assets, peers, members, .. } =
             create_network_file(&file.genesis, &registry);
@@ -78,6 +78,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     } else {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
         crate::output::print_diagnostic(crate::change::activation::describe_rules(&registry));
+        print_diagnostic(crate::change::history::describe_history(&registry, header.header()));
         crate::change::membership::describe_pending_members(&registry).for_each(print_diagnostic);
     }
     Ok(())

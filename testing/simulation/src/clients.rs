@@ -49,13 +49,22 @@ pub struct Clients {
     nonces: BTreeMap<(ChainId, usize), u64>,
     payments: Vec<Payment>,
     pending: Vec<PendingTransaction>,
+    /// A rollup that new operations avoid.
+    pub frozen_chain: Option<ChainId>,
 }
 
 impl Clients {
     pub fn new(mut rng: StdRng) -> anyhow::Result<Self> {
         let wallets =
             (0..WALLET_COUNT).map(|_| Wallet::from_private_key(Hash::new(rng.random()))).collect::<Result<_, _>>()?;
-        Ok(Self { rng, wallets, nonces: BTreeMap::new(), payments: Vec::new(), pending: Vec::new() })
+        Ok(Self {
+            rng,
+            wallets,
+            nonces: BTreeMap::new(),
+            payments: Vec::new(),
+            pending: Vec::new(),
+            frozen_chain: None,
+        })
     }
 
     pub fn create_allocation(&self) -> Allocation {
@@ -71,6 +80,14 @@ impl Clients {
         }
         let source = choose(rng, &CHAINS);
         let destination = if rng.random_ratio(1, 10) { ADDED_ROLLUP } else { choose(rng, &CHAINS) };
+        if self.frozen_chain.is_none_or(|frozen| ![source, destination].contains(&frozen)) {
+            self.create_payment(source, destination, unix_time_ms);
+        }
+    }
+
+    /// Creates an operation from `source` to `destination`, which may be one chain.
+    pub fn create_payment(&mut self, source: ChainId, destination: ChainId, unix_time_ms: u64) {
+        let rng = &mut self.rng;
         let (recipient, amount) = (Address::new(rng.random()), rng.random_range(1..1_000));
         let deadline_ms = if rng.random_ratio(1, 3) { unix_time_ms + rng.random_range(50..1_500) } else { 0 };
         // The recipient has no code, so a call reverts.
@@ -142,6 +159,11 @@ impl Clients {
                 tracing::debug!(chain = %handle.id(), ?result, "submitted a transaction");
             });
         }
+    }
+
+    /// Returns whether a transaction of `chain` is not finalized.
+    pub fn has_pending_transactions(&self, chain: ChainId) -> bool {
+        self.pending.iter().any(|transaction| transaction.chain == chain)
     }
 
     pub fn check_finalized(&self) -> anyhow::Result<()> {

@@ -10,8 +10,8 @@ use interlane_faults::Liar;
 use interlane_launcher::{AllocationLoader, NodeSetup, Services, Settings};
 use interlane_network::Network;
 use interlane_primitives::{
-    ApprovedChange, AssetIndex, AssetSpec, ChainId, ChainSpec, Genesis, Hashable, NodeId, NodeKey, RegistryChange,
-    RegistryOperation, RulesSchedule,
+    ApprovedChange, AssetIndex, AssetSpec, ChainId, ChainSpec, Feature, Genesis, Hashable, NodeId, NodeKey,
+    RegistryChange, RegistryOperation, RulesSchedule,
 };
 use interlane_rollup::ChainHandle;
 use interlane_rpc_types::Role;
@@ -78,6 +78,9 @@ impl Cluster {
             TestNetwork::new(ROLLUPS.len() as u64);
         (genesis.timestamp_ms, genesis.parameters) = (START_TIME_MS, schedule.parameters);
         genesis.registry.rules = RulesSchedule::from_genesis_version(schedule.genesis_rules);
+        if schedule.genesis_rules.has(Feature::CertifiedHistory) {
+            genesis.registry.rules.history = schedule.get_history_policy();
+        }
         if schedule.scenario == Some(Scenario::CorruptCommittee) {
             crate::committee::extend_genesis(&mut genesis.registry, &mut allocation);
         }
@@ -96,7 +99,6 @@ impl Cluster {
 
         let mut settings = Settings { retention_ms: schedule.retention_ms, ..Settings::default() };
         settings.rollup.max_replay_ms = schedule.max_replay_ms;
-        settings.rollup.snapshot_interval_ms = schedule.snapshot_interval_ms;
         settings.rollup.state_memory_bytes = Some(schedule.state_memory_bytes);
         // Small values, so that a run of seconds has several checkpoints and segments.
         settings.rollup.checkpoint_interval_ms = Some(700);

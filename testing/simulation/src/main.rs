@@ -158,6 +158,15 @@ mod tests {
     }
 
     #[test]
+    fn nodes_are_rebuilt_below_a_floor_with_a_frozen_rollup_and_lying_sources() {
+        // The rollup nodes lose their disks last, first, and in between.
+        let summaries =
+            run_seeds_concurrently([0, 4, 31, 67].into_iter().map(|index| scenario::FIRST_FLOOR_SEED + index));
+        let coverage = sum_coverage(summaries.iter());
+        assert!(coverage.get("corrupted_history_responses").is_some_and(|count| *count > 0), "{coverage:?}");
+    }
+
+    #[test]
     fn validator_restored_from_a_backup_just_after_a_power_loss_votes_once() {
         assert_eq!(run_seed(1_031_215, &[]).err().map(|error| format!("{error:#}")), None);
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use interlane_audit::AuditedHeight;
-use interlane_primitives::{ChainId, Hash, Header, InputContent, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainRecord, Hash, Header, InputContent, Parameters, Registry};
 use interlane_rollup::NotReady;
 
 use crate::cluster::{Cluster, Host};
@@ -27,6 +27,8 @@ pub struct Monitor {
     pub registry: Arc<Registry>,
     /// The newest validator epoch that an audited header names as the next. A reorg can drop such a header.
     pub last_handover_epoch: u64,
+    /// The record of each chain that has changed, at the last audited header.
+    pub records: BTreeMap<ChainId, ChainRecord>,
     /// Blocks that were committed when their inputs had left the window that rollup nodes keep in memory.
     pub late_block_count: u64,
     /// For each chain, the Unix time at which each block from number 1 was audited.
@@ -47,6 +49,9 @@ impl Monitor {
         self.record_claim("the audit", None, self.header.height, audited.base.hash)?;
         self.registry = audited.base.registry.clone();
         self.last_handover_epoch = self.header.decode_next_epoch().map_or(self.last_handover_epoch, |next| next.number);
+        self.records.extend(
+            audited.base.chains.iter().map(|update| (update.chain.record.commitment.chain, update.chain.record)),
+        );
         for input in audited.base.chains.iter().flat_map(|update| &update.inputs) {
             if let InputContent::Batches(batches) = &input.content {
                 self.batch_digests.extend(batches.iter().map(|batch| batch.digest));
@@ -108,6 +113,24 @@ impl Monitor {
                 actual == expected,
                 "finalized block of chain {chain} on {host}: expected {expected}, actual {actual}"
             );
+        }
+        Ok(())
+    }
+
+    /// Checks that every running node has each block that was audited at or after `min_time_ms`, as the audit has it.
+    pub fn check_history(&self, cluster: &Cluster, min_time_ms: u64) -> anyhow::Result<()> {
+        for (host, handle) in cluster.list_chain_handles() {
+            let (chain, history) = (handle.id(), handle.get_history()?);
+            let times_ms = self.audit_times_ms.get(&chain).map_or(&[][..], Vec::as_slice);
+            let first_number = times_ms.partition_point(|&time_ms| time_ms < min_time_ms) as u64 + 1;
+            for number in first_number..=handle.get_finalized_state()?.header().number.min(times_ms.len() as u64) {
+                let actual = history.get_block(number)?.map(|block| block.hash);
+                let expected = self.claims.get(&(Some(chain), number)).map(|&(hash, _)| hash);
+                ensure!(
+                    actual == expected,
+                    "block {number} of chain {chain} on {host}: expected {expected:?}, actual {actual:?}"
+                );
+            }
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use interlane_faults::Lie;
-use interlane_primitives::{Fault as BaseFault, Parameters, RulesVersion};
+use interlane_primitives::{Fault as BaseFault, HistoryPolicy, Parameters, RulesVersion};
 use rand::prelude::*;
 
 use crate::cluster::{
@@ -94,8 +94,8 @@ pub struct Schedule {
     pub genesis_rules: RulesVersion,
     pub parameters: Parameters,
     pub link_latency_us: u64,
+    /// That of the network, and of every node.
     pub retention_ms: Option<u64>,
-    pub snapshot_interval_ms: Option<u64>,
     /// A low value makes restarted rollup nodes load snapshots.
     pub max_replay_ms: Option<u64>,
     /// Zero makes rollup nodes read their states from the disk.
@@ -151,7 +151,6 @@ impl Schedule {
         let mut schedule = Self {
             scenario: Scenario::select(seed),
             genesis_rules: RulesVersion::NEWEST,
-            snapshot_interval_ms: None,
             faulty_validator: members.validator,
             parameters,
             link_latency_us: choose(rng, &[100, 1_000, 10_000]),
@@ -179,6 +178,16 @@ impl Schedule {
             .map(|host| format!("conflicting votes validator={}", cluster.get_node_id(host)));
         let fixed_errors = self.faults.iter().flat_map(|(_, fault)| fault.list_expected_errors());
         conflicts.chain(fixed_errors.map(|&error| error.into())).collect()
+    }
+
+    /// Returns the policy of the network. With a retention, its snapshots are as frequent as the rules allow.
+    pub fn get_history_policy(&self) -> HistoryPolicy {
+        match self.retention_ms {
+            Some(_) => {
+                HistoryPolicy { retention_ms: self.retention_ms, snapshot_interval_ms: 1, ..HistoryPolicy::default() }
+            }
+            None => HistoryPolicy::default(),
+        }
     }
 
     /// Returns the time at which the load and every fault have ended.

@@ -2,6 +2,7 @@
 
 pub mod activation;
 mod fees;
+pub mod history;
 mod issuance;
 pub mod membership;
 mod operation;

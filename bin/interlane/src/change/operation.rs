@@ -12,6 +12,7 @@ use interlane_primitives::{
 
 use super::activation::ActivationArgs;
 use super::fees::FeeArgs;
+use super::history::HistoryArgs;
 use super::membership::MembershipOperation;
 use crate::output::print_diagnostic;
 
@@ -135,6 +136,8 @@ pub enum Operation {
     ReplaceSequencer(Replacement),
     /// Set fee parameters. A change that raises a price waits for the delay that lets users withdraw
     SetFees(FeeArgs),
+    /// Set the retention, the snapshot interval or the archivers. It takes effect at once
+    SetHistory(HistoryArgs),
     /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
     ActivateRules(ActivationArgs),
     #[command(flatten)]
@@ -340,6 +343,10 @@ impl Operation {
             }
             Self::Membership(operation) => operation.append_to(operations, genesis, registry)?,
             Self::SetFees(args) => args.append_to(operations, registry)?,
+            Self::SetHistory(args) => {
+                operations.retain(|operation| !matches!(operation, RegistryOperation::SetHistoryPolicy(_)));
+                operations.push(RegistryOperation::SetHistoryPolicy(args.apply_to(registry.rules.history.clone())?));
+            }
             Self::ActivateRules(args) => {
                 operations.retain(|operation| !matches!(operation, RegistryOperation::ActivateRules(_)));
                 operations.push(RegistryOperation::ActivateRules(args.to_activation(genesis, registry)));

@@ -14,7 +14,7 @@ use crate::driver::{Driver, RECOVERY_TIMEOUT_MS};
 use crate::schedule::{DiskOutcome, Fault, choose};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// Validators prune in steps of 256 blocks, and keep at least 512.
+/// The floor moves in steps of 256 blocks, and stays at least that far below the finalized height.
 const PRUNING_TIMEOUT_BLOCKS: u64 = 2_560;
 
 fn list_hosts_with_data() -> Vec<Host> {

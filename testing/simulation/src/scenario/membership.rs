@@ -28,6 +28,12 @@ fn add_successors(hosts: &mut Vec<Host>) {
 }
 
 /// Lets each random fault of a validator hit its successor too. The faulty validator is never in a set with its own.
+fn has_pruned_log(schedule: &Schedule) -> bool {
+    schedule.genesis_rules == RulesVersion::NEWEST
+        && schedule.retention_ms.is_some()
+        && schedule.parameters.block_time_ms == 50
+}
+
 pub(super) fn adjust_schedule(schedule: &mut Schedule) {
     // The scenario numbers the changes and the requests for reorgs itself.
     schedule.faults.retain(|(_, fault)| !matches!(fault, Fault::ChangeRegistry { .. } | Fault::Base(_)));
@@ -52,7 +58,7 @@ pub(super) fn adjust_schedule(schedule: &mut Schedule) {
     if schedule.faulty_validator == VALIDATORS[0] {
         // One network in four is an upgraded one.
         Scenario::RulesActivation.adjust_schedule(schedule);
-    } else if schedule.retention_ms.is_some() && schedule.parameters.block_time_ms == 50 {
+    } else if has_pruned_log(schedule) {
         // Its new validators start from a snapshot.
         Scenario::Rebuilds.adjust_schedule(schedule);
     }
@@ -69,7 +75,7 @@ impl Driver<'_> {
         order.shuffle(rng);
         let (faults_step, pruning_step) = (rng.random_range(0..order.len()), rng.random_range(0..order.len()));
         for (step, index) in order.into_iter().enumerate() {
-            if step == pruning_step && self.schedule.snapshot_interval_ms.is_some() {
+            if step == pruning_step && has_pruned_log(self.schedule) {
                 self.wait_for_pruning(&members).await?;
             }
             if step == faults_step {

@@ -2,9 +2,12 @@
 
 mod corruption;
 mod disks;
+mod floor;
 mod membership;
 mod network;
 mod time;
+
+use std::mem::discriminant;
 
 use anyhow::{Context, ensure};
 use interlane_primitives::{Limits, RegistryOperation, RulesActivation, RulesVersion};
@@ -17,8 +20,10 @@ use crate::schedule::Schedule;
 pub const FIRST_SCENARIO_SEED: u64 = 10_000_000;
 /// The seeds from this one have a corrupt committee.
 pub const FIRST_COMMITTEE_SEED: u64 = 20_000_000;
-/// Every seed from this one replaces validators.
+/// The seeds from this one replace validators.
 pub const FIRST_MEMBERSHIP_SEED: u64 = 30_000_000;
+/// Every seed from this one rebuilds all nodes below a floor. Any 120 consecutive ones have every order of rebuilds.
+pub const FIRST_FLOOR_SEED: u64 = 40_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -32,6 +37,8 @@ pub enum Scenario {
     RulesActivation,
     CorruptCommittee,
     Membership,
+    /// It has the index of an order of rebuilds.
+    Floor(usize),
 }
 
 /// Consecutive seeds take these in turn. Each must raise its coverage count, or the run fails.
@@ -48,6 +55,9 @@ pub const SCENARIOS: [(Scenario, &str); 8] = [
 
 impl Scenario {
     pub fn select(seed: u64) -> Option<Self> {
+        if let Some(index) = seed.checked_sub(FIRST_FLOOR_SEED) {
+            return Some(Self::Floor(index as usize));
+        }
         if seed >= FIRST_MEMBERSHIP_SEED {
             return Some(Self::Membership);
         }
@@ -71,9 +81,10 @@ impl Scenario {
                 Self::RulesActivation.adjust_schedule(schedule)
             }
             Self::Membership => membership::adjust_schedule(schedule),
+            Self::Floor(_) => floor::adjust_schedule(schedule),
             Self::Rebuilds => {
                 parameters.proof_window = short_window;
-                (schedule.retention_ms, schedule.snapshot_interval_ms) = (Some(3_000), Some(5_000));
+                schedule.retention_ms = Some(3_000);
             }
             _ => {}
         }
@@ -95,13 +106,17 @@ impl Driver<'_> {
             Scenario::RulesActivation => self.activate_rules(rng).await,
             Scenario::CorruptCommittee => self.run_corrupt_committee(rng).await,
             Scenario::Membership => self.replace_validators(rng).await,
+            Scenario::Floor(order_index) => self.rebuild_below_floor(rng, order_index).await,
         };
         result.with_context(|| format!("{scenario:?}"))?;
         let mut effects = SCENARIOS.iter().chain(&[
             (Scenario::CorruptCommittee, "forged_returns_paid"),
             (Scenario::Membership, "validator_handovers"),
+            (Scenario::Floor(0), "inputs_pinned_below_the_floor"),
         ]);
-        let (_, name) = effects.find(|(listed, _)| *listed == scenario).expect("every scenario is listed");
+        let (_, name) = effects
+            .find(|(listed, _)| discriminant(listed) == discriminant(&scenario))
+            .expect("every scenario is listed");
         ensure!(self.collect_coverage().get(*name).is_some_and(|&count| count > 0), "{scenario:?} left {name} at 0");
         Ok(())
     }

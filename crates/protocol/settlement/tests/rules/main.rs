@@ -6,6 +6,7 @@ mod emergency;
 mod fees;
 mod finality;
 mod harness;
+mod history;
 mod membership;
 mod registry;
 mod releases;

@@ -1,5 +1,8 @@
 //! The rules for certified snapshots, the archives' progress and the retention floor (`journal/decisions/retention-floor.md`).
 
+#[cfg(test)]
+mod model;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 

@@ -1,0 +1,78 @@
+//! The history policy, as the command line takes and reports it.
+
+use std::time::Duration;
+
+use anyhow::ensure;
+use interlane_client::parse::parse_duration;
+use interlane_primitives::{Feature, Header, HistoryPolicy, Registry};
+
+use super::operation::NodeArgument;
+
+#[derive(clap::Args)]
+#[group(required = true, multiple = true)]
+pub struct HistoryArgs {
+    /// How much history every validator and storage node must hold, such as 7days
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration, conflicts_with = "keep_everything")]
+    retention: Option<Duration>,
+    /// Stop the floor where it is
+    #[arg(long)]
+    keep_everything: bool,
+    /// The time between two snapshots of a chain, such as 10min
+    #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
+    snapshot_interval: Option<Duration>,
+    /// The archivers, in place of the present ones. The floor does not pass what they have exported
+    #[arg(long, value_name = "KEY", num_args = 1.., conflicts_with = "no_archive")]
+    archivers: Vec<NodeArgument>,
+    /// How many archivers must have exported a block [default: all of them]
+    #[arg(long, value_name = "N", conflicts_with = "no_archive")]
+    archive_threshold: Option<u16>,
+    /// Remove the archivers. History below the floor is then lost once nodes prune it
+    #[arg(long)]
+    no_archive: bool,
+}
+
+impl HistoryArgs {
+    /// Returns `policy` with the named values replaced.
+    pub fn apply_to(self, mut policy: HistoryPolicy) -> anyhow::Result<HistoryPolicy> {
+        let to_milliseconds = |duration: Duration| u64::try_from(duration.as_millis()).unwrap_or(u64::MAX);
+        if self.keep_everything || self.retention.is_some() {
+            policy.retention_ms = self.retention.map(to_milliseconds);
+        }
+        policy.snapshot_interval_ms = self.snapshot_interval.map_or(policy.snapshot_interval_ms, to_milliseconds);
+        ensure!(
+            self.archivers.iter().all(|archiver| archiver.address.is_none()),
+            "an archiver accepts no connections, so --archivers takes keys without an address"
+        );
+        if self.no_archive || !self.archivers.is_empty() {
+            policy.archivers = self.archivers.iter().map(|archiver| archiver.id).collect();
+            policy.archive_threshold = u16::try_from(policy.archivers.len()).unwrap_or(u16::MAX);
+        }
+        policy.archive_threshold = self.archive_threshold.unwrap_or(policy.archive_threshold);
+        println!("{}", describe_policy(&policy));
+        Ok(policy)
+    }
+}
+
+fn describe_policy(policy: &HistoryPolicy) -> String {
+    let format_duration = |duration_ms| humantime::format_duration(Duration::from_millis(duration_ms));
+    let retention = policy
+        .retention_ms
+        .map_or("all history".into(), |duration_ms| format!("{} of history", format_duration(duration_ms)));
+    let archive = match policy.archivers.len() {
+        0 => "no archive".into(),
+        archiver_count => format!("pruning waits for {} of {archiver_count} archivers", policy.archive_threshold),
+    };
+    format!(
+        "The network keeps {retention}, with snapshots every {}; {archive}.",
+        format_duration(policy.snapshot_interval_ms)
+    )
+}
+
+/// Describes the policy of `registry`, and the floor of its finalized `header`.
+pub fn describe_history(registry: &Registry, header: &Header) -> String {
+    if !header.rules.version.has(Feature::CertifiedHistory) {
+        return "Validators and storage nodes prune nothing until rules version 4 is active and has a retention."
+            .into();
+    }
+    format!("{} The floor is at base height {}.", describe_policy(&registry.rules.history), header.get_floor_height())
+}
