@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use interlane_network::{Direction, Network};
-use interlane_primitives::{ChainId, NodeId, Slot, SlotEntry, SlotHeader};
+use interlane_primitives::{ChainId, NodeId, Registry, Slot, SlotEntry, SlotHeader};
 use interlane_wire::base::PostSlots;
 use interlane_wire::sequencer::{SequencerUpdate, ShareSlot, SubscribeSequencer};
 use parking_lot::Mutex;
@@ -55,9 +55,10 @@ impl Equivocator {
 
     /// Every second validator, sequencer and rollup node is deceived.
     fn find_conflicting_slot(&self, peer: NodeId, slot_number: u64) -> Option<Arc<Slot>> {
-        let (genesis, own_id) = (&self.liar.genesis, self.liar.network.node_id());
-        let verifier_groups = genesis.registry.chains.iter().map(|chain| &chain.verifiers);
-        let position = (verifier_groups.chain([&genesis.registry.sequencers]))
+        let (view, own_id) = (self.liar.get_view(), self.liar.network.node_id());
+        let registry: &Registry = view.as_ref().map_or(&self.liar.genesis.registry, |view| view.registry());
+        let verifier_groups = registry.chains.iter().map(|chain| &chain.verifiers);
+        let position = (verifier_groups.chain([&registry.sequencers]))
             .find_map(|group| group.iter().filter(|&&member| member != own_id).position(|&member| member == peer))?;
         self.slots.get(&slot_number)?.1.clone().filter(|_| position % 2 == 0)
     }

@@ -60,7 +60,7 @@ pub(crate) fn attest_to_inputs(liar: &Liar, view: &BaseView) {
         })
         .collect();
     if !reports.is_empty() {
-        liar.network.broadcast(&liar.genesis.validators, &sign_false_reports(liar, reports));
+        liar.network.broadcast(view.registry().validators(), &sign_false_reports(liar, reports));
     }
 }
 

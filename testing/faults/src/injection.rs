@@ -61,7 +61,7 @@ pub(crate) fn send_forgeries(liar: &Arc<Liar>, view: &Arc<BaseView>, forgeries: 
             liar.record_effect("forged_deliveries_refused_by_batchers", refusal_count);
         });
     }
-    for &validator in &liar.genesis.validators {
+    for &validator in registry.validators() {
         let (liar, answer) =
             (liar.clone(), liar.network.call(validator, &PostDeliveries(vec![first.clone()]), CALL_TIMEOUT));
         runtime.spawn(async move {

@@ -28,6 +28,7 @@ type BaseState = (Header, u64);
 /// A verified view of the base layer.
 pub struct BaseObserver {
     network: Network,
+    client: BaseClient,
     genesis: Genesis,
     state: watch::Receiver<BaseState>,
     finality_times: Arc<parking_lot::Mutex<FinalityTimes>>,
@@ -40,8 +41,8 @@ impl BaseObserver {
     /// Starts following the network of `genesis`, whose fault key is `fault_key`.
     pub async fn start(genesis: &Genesis, fault_key: Option<NodeKey>) -> Result<Self> {
         let network = Network::from_genesis(&Runtime::without_storage(), genesis, fault_key);
-        let mut feed =
-            BaseClient::new(&network, genesis)?.follow_latest(ChainFilter::Only(ChainSet::default()), false).await;
+        let client = BaseClient::new(&network, genesis)?;
+        let mut feed = client.follow_latest(ChainFilter::Only(ChainSet::default()), false).await;
         let get_state = |view: &BaseView| (view.head().header.clone(), view.finalized().header.timestamp_ms);
         let (sender, state) = watch::channel(get_state(feed.view()));
         let mut feed_task = JoinSet::new();
@@ -56,6 +57,7 @@ impl BaseObserver {
         });
         Ok(Self {
             network,
+            client,
             genesis: genesis.clone(),
             state,
             finality_times,
@@ -84,8 +86,11 @@ impl BaseObserver {
         let before = self.get_head();
         let request =
             PostFault(self.network.key().sign(self.network.network_id(), FaultRequest { sequence: *sequence, fault }));
-        let calls =
-            self.genesis.validators.iter().map(|&validator| self.network.call(validator, &request, REQUEST_TIMEOUT));
+        let calls = self
+            .client
+            .get_validators()
+            .into_iter()
+            .map(|validator| self.network.call(validator, &request, REQUEST_TIMEOUT));
         let results = join_all(calls).await;
         ensure!(results.iter().any(Result::is_ok), "no validator accepted the request: {results:?}");
 
