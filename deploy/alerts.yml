@@ -69,6 +69,36 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} refuses transactions with a retryable error"
 
+  # Every node probes every member's nodes. With `max`, an alert needs all the nodes that you scrape to agree.
+  - name: interlane-members
+    rules:
+      - alert: InterlanePeerUnreachable
+        expr: max by (member, role, address, node_id) (interlane_peer_reachable) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.role }} node of {{ $labels.member }} at {{ $labels.address }} does not answer"
+      - alert: InterlanePeerNotReady
+        expr: >-
+          max by (member, role, address, node_id) (interlane_peer_ready) == 0
+          and max by (member, role, address, node_id) (interlane_peer_reachable) == 1
+        for: 2m
+        labels: { severity: warning }
+        annotations:
+          summary: "The {{ $labels.role }} node of {{ $labels.member }} at {{ $labels.address }} reports that it is not ready"
+      - alert: InterlaneGroupWithoutSpare
+        expr: max by (group) (interlane_group_spare_nodes) == 0
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "No spare node is left in {{ $labels.group }}; one more failure stops it"
+      - alert: InterlaneGroupWithoutQuorum
+        expr: max by (group) (interlane_group_spare_nodes) < 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "Too few nodes are ready in {{ $labels.group }}"
+
   - name: interlane-nodes
     rules:
       - alert: InterlaneNodeNotReady

@@ -66,6 +66,8 @@ the member of each key, and the checks of a change cover members as well as host
 command that adds a node, so an unnamed key counts for the member of its host, as in a topology, and the draft asks for the name. This guards against
 mistakes, not against governors who lie.
 
-## Not done
+## The expiry of a change
 
-A signed change has no expiry; submitting any other change voids it.
+A signed change stayed valid until any other was submitted, so anyone with the file could apply one that the members had abandoned months earlier. A field in `RegistryChange` would have changed the encoding of old blocks.
+The expiry is therefore an operation, `ExpireAt`, which the signatures cover like any other. It is a time, not a height, because a signer who is offline can judge a time. The rules do not require it; the command always adds it, for 14 days.
+It must not cost a freeze its exemption from the registry's checks, and needs no governors.

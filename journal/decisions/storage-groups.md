@@ -25,3 +25,26 @@ A local network has one group, because every group adds certificates. Three batc
 at the study's 1.74 ms for 27.
 
 The division sorted nodes by member and then by zone. With one node for each member, the zone thus had no effect, and a group could lie in one region. Such nodes are now sorted by zone.
+
+## Moving an existing network
+
+A group changes in place, by so few nodes that each certified batch keeps a correct holder ([membership-rules.md](membership-rules.md#storage)). I had read that as one node in four for each change, which
+would be many weeks of notice for 40 validators. But the rule compares the old quorum with the *new* f, so a shrinking group can drop about half of its nodes at once. `change move-storage` searches the
+shortest sequence in which no member holds too many keys, since a member's old and new keys are in the group together for a while.
+
+| From | To | Changes |
+|---|---|---|
+| 4 validators | 4 storage nodes on their hosts | 2, through a group of 8 |
+| 7 | 7 | 2 |
+| 40 | 7 | 3 |
+| 100 | 7 | 4 |
+
+My guesses for the test were 3, 3, 5 and 6. A separate enumeration of the rule gave the figures above. A test moves four validators' batches on real processes while payments flow, and then audits from the genesis.
+The larger moves ran only against the rule.
+
+**The number of groups stays fixed.** A second group needs a rollup to change its group. Validators check every batch against the rollup's one index, and repair, snapshots, replays and the audit find old batches by it, so
+each of them would need the history of that index. One group is enough for the target: in the run of a million transactions a second, each of eight groups carried 125,000 tx/s. At the peak of 120,000, a node receives 30 MB/s (computed).
+
+## Five of seven verifiers
+
+They needed no change, but had no test. With seven verifiers and seven storage nodes as processes, payments on all channels continue after two of each are killed. With a third dead verifier nothing is committed, and the waiting payment executes once one returns.

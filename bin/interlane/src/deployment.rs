@@ -61,7 +61,7 @@ pub struct GenesisArgs {
 
 pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
     let topology = Topology::read(&args.topology)?;
-    for risk in topology.describe_zone_risks(&topology.compute_placement()?) {
+    for risk in topology.describe_outage_risks(&topology.compute_placement()?) {
         eprintln!("warning: {risk}");
     }
     if topology.governors.is_empty() {

@@ -60,7 +60,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let devnet = Devnet::start_until(&executable, &args.data_dir, &spec, explorer_url, &mut termination).await?;
     let Some(mut devnet) = devnet else { return Ok(()) };
     let network_file = devnet.network_file.clone();
-    let explorer = async { anyhow::Ok(interlane_explorer::serve(explorer_listener?, network_file).await?) };
+    let explorer = async { crate::explorer::serve_network(explorer_listener?, network_file).await };
     tokio::spawn(explorer.map_err(|error| writeln!(std::io::stderr(), "warning: {error:#}")));
     // The network keeps running if nothing reads the output.
     print_summary(&devnet).ok();

@@ -1,6 +1,10 @@
 //! `interlane explorer`.
 
 use anyhow::Context;
+use interlane_health::HealthProber;
+use interlane_launcher::create_endpoint;
+use interlane_rpc_types::NetworkFile;
+use interlane_runtime::Runtime;
 use tokio::net::TcpListener;
 
 use crate::network_path::NetworkPath;
@@ -21,5 +25,10 @@ pub async fn bind_listener(address: &str) -> anyhow::Result<TcpListener> {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (network, listener) = (args.network.read_file()?, bind_listener(&args.listen).await?);
     println!("The explorer is at http://{}", listener.local_addr()?);
-    Ok(interlane_explorer::serve(listener, network).await?)
+    serve_network(listener, network).await
+}
+
+pub async fn serve_network(listener: TcpListener, network: NetworkFile) -> anyhow::Result<()> {
+    let prober = HealthProber::new(&create_endpoint(&Runtime::without_storage(), &network, None), &network.genesis)?;
+    Ok(interlane_explorer::serve(listener, network, prober).await?)
 }

@@ -8,6 +8,7 @@ mod devnet;
 mod explorer;
 mod network_path;
 mod output;
+mod plan;
 mod registry;
 mod relay;
 mod replica;
@@ -47,6 +48,8 @@ enum Command {
     Audit(audit::Args),
     /// Relay messages and returns. Needs no key and keeps no state
     Relay(relay::Args),
+    /// Plan a topology that survives the loss of any one member or region
+    Plan(plan::Args),
     /// Generate the keys of a host's nodes, or one key, and print the public keys
     Keygen(deployment::KeygenArgs),
     /// Assemble a genesis from a topology, public keys and allocation files
@@ -87,6 +90,7 @@ fn main() -> ExitCode {
         Command::Explorer(args) => run_async(explorer::run(args)),
         Command::Audit(args) => run_async(audit::run(args)),
         Command::Relay(args) => run_async(relay::run(args)),
+        Command::Plan(args) => plan::run(args),
         Command::Keygen(args) => deployment::generate_keys(args),
         Command::Genesis(args) => deployment::assemble_genesis(args),
         Command::Host(args) => run_async(deployment::run_host(args)),

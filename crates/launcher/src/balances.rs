@@ -6,18 +6,13 @@ use interlane_client::parse::parse_amount;
 use interlane_execution::{AccountGroup, Allocation};
 use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, is_reserved_address, parse_checked_address};
 
+use crate::table::{DELIMITERS, read_rows};
+
 /// The columns in their default order. A header row can name another order, and further columns, which are ignored.
 const COLUMN_NAMES: [&str; 3] = ["address", "asset", "amount"];
 
-/// Spreadsheets use semicolons where the comma is the decimal mark.
-const DELIMITERS: [u8; 3] = *b",;\t";
 /// Floating-point numbers hold every whole number below this.
 const MAX_EXACT_FLOAT: Amount = 1 << f64::MANTISSA_DIGITS;
-
-fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<csv::StringRecord>> {
-    let mut builder = csv::ReaderBuilder::new();
-    builder.has_headers(false).flexible(true).delimiter(delimiter).from_reader(text.as_bytes()).into_records()
-}
 
 /// Returns the delimiter that divides the header into its columns or, without a header, the first one in `text`.
 fn detect_delimiter(text: &str) -> u8 {

@@ -21,11 +21,14 @@ pub mod keys;
 pub mod local;
 pub mod logging;
 pub mod monitoring;
+mod peer_metrics;
 mod pid_file;
+pub mod planner;
 mod process;
 mod restart;
 mod services;
 mod supervisor;
+mod table;
 pub mod topology;
 
 pub use allocation::{

@@ -18,7 +18,7 @@ use metrics_exporter_prometheus::PrometheusBuilder;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use crate::{NodeError, Services, logging};
+use crate::{NodeError, Services, logging, peer_metrics::PeerMetrics};
 
 /// Upper bounds of the histogram buckets, in seconds.
 const DURATION_BUCKETS: [f64; 24] = [
@@ -45,6 +45,7 @@ pub(crate) async fn start_server(
     address: &str,
     network: Network,
     services: Arc<OnceLock<Services>>,
+    peer_metrics: Arc<PeerMetrics>,
 ) -> Result<(), NodeError> {
     let component = format!("the metrics server on {address}");
     let listener = tokio::net::TcpListener::bind(address).await.map_err(NodeError::for_component(&component))?;
@@ -64,7 +65,7 @@ pub(crate) async fn start_server(
     let render_metrics = async move || {
         metrics::gauge!("interlane_node_ready").set(u8::from(get_metrics_reason().is_none()));
         metrics::counter!("interlane_node_dropped_log_lines_total").absolute(logging::count_dropped_lines());
-        recorder.render()
+        recorder.render() + &peer_metrics.handle_scrape()
     };
     let report_readiness = async move || {
         let not_ready_reason = get_reason();

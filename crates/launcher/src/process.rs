@@ -13,12 +13,13 @@ use interlane_primitives::NodeKey;
 use interlane_rpc_server::RpcHandle;
 use interlane_rpc_types::{NetworkFile, Role};
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
+use interlane_wire::health::GetReadiness;
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use tokio::signal::unix::{SignalKind, signal};
 
 use crate::{
     NodeConfig, NodeError, NodeSetup, Services, allocation, disk, identity::Identity, keys, logging, monitoring,
-    pid_file::PidFile, restart::RestartThread, services::wait_if_repairable,
+    peer_metrics::PeerMetrics, pid_file::PidFile, restart::RestartThread, services::wait_if_repairable,
 };
 
 /// The threads for the WebSocket calls and background tasks of a validator's or verifier's RPC server.
@@ -160,9 +161,13 @@ async fn start_node(
     let identity = Identity::check_directory(&network, role)?;
     tracing::info!(name, %role, node_id = %network.node_id(), network_id = %network.network_id(), "starting node");
 
-    let started_services = Arc::new(OnceLock::new());
+    let started_services = Arc::new(OnceLock::<Services>::new());
+    let (probed_services, peer_metrics) = (started_services.clone(), Arc::<PeerMetrics>::default());
+    network.serve_calls(move |_, GetReadiness| {
+        std::future::ready(Ok(probed_services.get().is_some_and(|services| services.get_readiness().is_ok())))
+    });
     if let Some(address) = &listen.metrics {
-        monitoring::start_server(address, network.clone(), started_services.clone()).await?;
+        monitoring::start_server(address, network.clone(), started_services.clone(), peer_metrics.clone()).await?;
     }
     if let Some(address) = &listen.peer {
         network.listen(address).map_err(NodeError::for_component(&name))?;
@@ -199,6 +204,10 @@ async fn start_node(
         rpc_server.set(wait_if_repairable(&health, result).await?).ok();
     }
     started_services.get_or_init(|| services);
+    // A replica belongs to no member, and may reach only its upstream.
+    if role != Role::Replica {
+        tokio::spawn(peer_metrics.run_rounds(setup.network.clone(), setup.genesis.clone()));
+    }
     Ok((setup, started_services))
 }
 

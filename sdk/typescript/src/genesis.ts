@@ -71,6 +71,7 @@ const operation = P.mappedTag(u8, {
   cancelMembers: [13, nodeGroup],
   setGovernors: [14, struct({ governors: nodeIds, threshold: u16 })],
   setKeyHolder: [15, struct({ node: hash, member: text })],
+  expireAt: [16, struct({ timestampMs: integer })],
 });
 
 const registryFields = struct({

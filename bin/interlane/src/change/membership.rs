@@ -1,10 +1,14 @@
 //! Changes of the validators, the storage groups and the governors, as the command line takes and reports them.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Context, ensure};
 use interlane_launcher::topology::LARGE_STORAGE_GROUP_SIZE;
+use interlane_primitives::limits::MAX_GROUP_MEMBERS;
 use interlane_primitives::{ConsensusParameters, NodeGroup, NodeId, Parameters, Registry, RegistryOperation};
 
 use super::operation::{NodeArgument, Replacement, register_nodes};
+use super::storage_move::plan_storage_move;
 
 #[derive(clap::Subcommand)]
 pub enum MembershipOperation {
@@ -54,6 +58,17 @@ pub enum MembershipOperation {
     ReplaceStorageNode {
         #[command(flatten)]
         replacement: Replacement,
+        #[command(flatten)]
+        timing: Timing,
+    },
+    /// Draft the next of the changes that give a storage group wholly other nodes. Repeat it once each is in effect
+    MoveStorage {
+        /// All nodes that the group is to have
+        #[arg(value_name = "KEY[@HOST:PORT]", required = true)]
+        nodes: Vec<NodeArgument>,
+        /// The group's index in the `storageGroups` of `interlane registry`, from 0
+        #[arg(long, value_name = "INDEX", default_value_t = 0)]
+        group: u16,
         #[command(flatten)]
         timing: Timing,
     },
@@ -174,6 +189,28 @@ impl Draft<'_> {
         Ok(())
     }
 
+    fn move_storage(&mut self, index: u16, nodes: &[NodeArgument], timing: Timing) -> anyhow::Result<()> {
+        let (group, mut registry) = (NodeGroup::Storage(index), self.registry.clone());
+        ensure!(!registry.get_members(group).is_empty(), "the registry has no {group}");
+        ensure!(
+            registry.find_pending_members(group).is_none(),
+            "a change of {group} is pending or drafted; repeat this command once it is in effect"
+        );
+        ensure!(
+            nodes.len() <= MAX_GROUP_MEMBERS,
+            "{} nodes are given, expected at most {MAX_GROUP_MEMBERS}",
+            nodes.len()
+        );
+        let target = register_nodes(self.operations, nodes);
+        ensure!(BTreeSet::from_iter(&target).len() == target.len(), "a key is given twice");
+        registry.addresses.extend(nodes.iter().filter_map(|node| Some((node.id, node.address.clone()?))));
+        let steps = plan_storage_move(&registry, index, &target)?;
+        let members = steps.first().with_context(|| format!("{group} has these nodes already"))?;
+        self.set_members(group, members.clone(), timing);
+        println!("{} more changes follow this one.", steps.len() - 1);
+        Ok(())
+    }
+
     fn register_node(&mut self, node: NodeArgument) -> NodeId {
         register_nodes(self.operations, &[node])[0]
     }
@@ -215,6 +252,7 @@ impl MembershipOperation {
                 let new = draft.register_node(new);
                 draft.replace_storage_node(old.id, Some(new), timing)
             }
+            Self::MoveStorage { nodes, group, timing } => draft.move_storage(group, &nodes, timing),
             Self::SetConsensus { round_trip_ms, term_length, timing } => {
                 let derived = ConsensusParameters::for_round_trip(round_trip_ms, genesis.block_time_ms);
                 let term_length = term_length.unwrap_or(derived.term_length);

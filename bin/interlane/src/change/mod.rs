@@ -5,6 +5,7 @@ mod fees;
 mod issuance;
 pub mod membership;
 mod operation;
+mod storage_move;
 
 use std::{
     path::{Path, PathBuf},
@@ -15,10 +16,10 @@ use anyhow::{Context, ensure};
 use futures::future::join_all;
 use interlane_client::text::escape_json;
 use interlane_follower::{FinalizedState, VerificationError};
-use interlane_launcher::{files, keys};
+use interlane_launcher::{files, get_unix_time_ms, keys};
 use interlane_network::NetworkError;
 use interlane_primitives::{
-    ApprovedChange, Block, Hash, Hashable, Height, NodeId, Registry, RegistryChange, RegistryOperation,
+    ApprovedChange, Block, Feature, Hash, Hashable, Height, NodeId, Registry, RegistryChange, RegistryOperation,
     get_fault_tolerance,
 };
 use interlane_rpc_types::{MemberKeys, NetworkFile};
@@ -30,6 +31,8 @@ use crate::registry::{Validators, retry_fetch};
 
 /// The time allowed for a change to be finalized, on top of a few finality waits.
 const SUBMIT_TIMEOUT: Duration = Duration::from_secs(30);
+/// Long enough to collect the signatures of 27 members.
+const DEFAULT_LIFETIME: Duration = Duration::from_secs(14 * 86_400);
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -41,6 +44,9 @@ pub struct Args {
     /// The change file. Drafting an operation creates it or appends to it
     #[arg(long, value_name = "FILE", default_value = "change.json", global = true)]
     file: PathBuf,
+    /// How long the drafted change can be submitted, from rules version 4 [default: 14 days from its first operation]
+    #[arg(long, value_name = "DURATION", value_parser = interlane_client::parse::parse_duration, global = true)]
+    expires_in: Option<Duration>,
     #[command(subcommand)]
     action: Action,
 }
@@ -61,8 +67,12 @@ enum Action {
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let network_file = NetworkFile::read(&args.network)?;
+    ensure!(
+        args.expires_in.is_none() || matches!(args.action, Action::Draft(_)),
+        "--expires-in is part of what is signed, so pass it when you draft an operation"
+    );
     match args.action {
-        Action::Draft(operation) => draft_operation(&network_file, &args.file, *operation).await,
+        Action::Draft(operation) => draft_operation(&network_file, &args.file, *operation, args.expires_in).await,
         Action::Sign { key } => sign_change(&network_file, &args.file, &key),
         Action::Submit => submit_change(&network_file, files::read_json(&args.file)?).await,
     }
@@ -72,6 +82,7 @@ async fn draft_operation(
     network_file: &NetworkFile,
     path: &Path,
     operation: operation::Operation,
+    lifetime: Option<Duration>,
 ) -> anyhow::Result<()> {
     let genesis = &network_file.genesis;
     let FinalizedState { header, registry, .. } = Validators::new(network_file)?.fetch_state().await?;
@@ -98,11 +109,20 @@ async fn draft_operation(
         drafted_registry = preview_change(genesis, header.header(), &registry, &change)
             .with_context(|| format!("the operations in {} are not valid", path.display()))?;
     }
+    let previous_expiry = change.operations.pop_if(|operation| matches!(operation, RegistryOperation::ExpireAt { .. }));
     operation.append_to(&mut change.operations, &genesis.parameters, &drafted_registry)?;
+    let operation_count = change.operations.len();
+    if lifetime.is_some() || registry.rules.get_current_version().has(Feature::ChangeExpiry) {
+        let lifetime_ms = u64::try_from(lifetime.unwrap_or(DEFAULT_LIFETIME).as_millis()).unwrap_or(u64::MAX);
+        // Block time stands still while the log is halted.
+        let timestamp_ms = get_unix_time_ms().max(header.header().timestamp_ms).saturating_add(lifetime_ms);
+        let expiry = RegistryOperation::ExpireAt { timestamp_ms };
+        change.operations.push(previous_expiry.filter(|_| lifetime.is_none()).unwrap_or(expiry));
+    }
     let changed =
         preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
     membership::describe_unnamed_nodes(&drafted_registry, &changed).for_each(|description| println!("{description}"));
-    println!("{} holds change {} with {} operations.", path.display(), change.sequence, change.operations.len());
+    println!("{} holds change {} with {operation_count} operations.", path.display(), change.sequence);
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
 }
 
@@ -137,6 +157,14 @@ fn sign_change(network_file: &NetworkFile, path: &Path, key_path: &Path) -> anyh
     files::write_json(path, &approved)?;
     print_text(&escape_json(&serde_json::to_string_pretty(&approved.change)?))?;
 
+    for operation in &approved.change.operations {
+        if let RegistryOperation::ExpireAt { timestamp_ms } = *operation {
+            match timestamp_ms.checked_sub(get_unix_time_ms()).map(|time_ms| Duration::from_secs(time_ms / 1000)) {
+                Some(remaining) => println!("The change expires in {}.", humantime::format_duration(remaining)),
+                None => println!("By this machine's clock, the change has expired."),
+            }
+        }
+    }
     let has_signed = |key: &&NodeId| approved.signatures.iter().any(|signature| signature.signer == **key);
     println!("Signed: {} of {threshold} required signatures.", approvers.iter().filter(has_signed).count());
     let validator_count = validators.iter().filter(has_signed).count();

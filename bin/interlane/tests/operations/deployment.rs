@@ -1,6 +1,6 @@
 //! The procedures of `docs/operations.md`, on the example topology, while payments flow on every channel.
 
-use std::{collections::BTreeMap, os::unix::fs::PermissionsExt};
+use std::{collections::BTreeMap, os::unix::fs::PermissionsExt, path::Path};
 
 use interlane_client::{Client, NetworkFile, SendRequest};
 use interlane_launcher::{
@@ -9,13 +9,14 @@ use interlane_launcher::{
     monitoring::fetch_readiness,
     topology::{Host, PORTS_PER_NODE, Port, Topology},
 };
-use interlane_primitives::{Address, NodeId, Registry};
+use interlane_primitives::{Address, Genesis, NodeId, Registry};
 
 use crate::{
     load::{Load, execute_payment, get_wallet},
     program::{Daemon, Workspace, wait_until},
 };
 
+const DEPLOY_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy");
 const GENESIS_HOSTS: [&str; 4] = ["alpha", "beta", "gamma", "delta"];
 
 struct Deployment {
@@ -26,15 +27,19 @@ struct Deployment {
 }
 
 impl Deployment {
-    async fn start(has_storage_nodes: bool) -> Self {
-        let workspace = Workspace::new().await;
-        let mut topology =
-            Topology::read(concat!(env!("CARGO_MANIFEST_DIR"), "/../../deploy/topology.toml").as_ref()).unwrap();
+    async fn start(has_storage_nodes: bool, alter_genesis: fn(&mut Genesis)) -> Self {
+        let mut topology = Topology::read(&Path::new(DEPLOY_DIRECTORY).join("topology.toml")).unwrap();
+        for host in &mut topology.hosts {
+            host.nodes.retain(|name, _| has_storage_nodes || !name.starts_with("storage"));
+        }
+        Self::start_topology(Workspace::new().await, topology, alter_genesis).await
+    }
+
+    async fn start_topology(workspace: Workspace, mut topology: Topology, alter_genesis: fn(&mut Genesis)) -> Self {
         (topology.test_network, topology.verifier_change_delay) = (true, Some(40));
         let mut ports = (workspace.ports.base_port()..).step_by(PORTS_PER_NODE.into());
         for host in &mut topology.hosts {
             (host.address, host.listen_address) = ("localhost".into(), Some("127.0.0.1".into()));
-            host.nodes.retain(|name, _| has_storage_nodes || !name.starts_with("storage"));
             host.nodes.values_mut().for_each(|port| *port = ports.next().unwrap());
         }
         std::fs::write(workspace.get_path("accounts.allocation"), create_devnet_allocation(2).encode()).unwrap();
@@ -46,13 +51,22 @@ impl Deployment {
             topology.governors.push(NodeId(output.trim().parse().unwrap()));
         }
         let mut deployment = Self { daemons: BTreeMap::new(), topology, public_keys: PublicKeys::new(), workspace };
-        for host in GENESIS_HOSTS {
+        let names = Vec::from_iter(deployment.topology.hosts.iter().map(|host| host.name.clone()));
+        let hosts = Vec::from_iter(names.iter().map(String::as_str));
+        for host in &hosts {
             deployment.generate_keys(host).await;
         }
-        let command = "genesis --topology topology.toml --output-dir . --public-keys alpha.json beta.json gamma.json";
-        deployment.workspace.assert_failure(command, "of host delta has no public key").await;
-        deployment.workspace.run_command(&format!("{command} delta.json")).await;
-        deployment.restart_hosts(&GENESIS_HOSTS).await;
+        let (last_host, other_hosts) = hosts.split_last().unwrap();
+        let command = format!(
+            "genesis --topology topology.toml --output-dir . --public-keys {}.json",
+            other_hosts.join(".json ")
+        );
+        deployment.workspace.assert_failure(&command, &format!("of host {last_host} has no public key")).await;
+        deployment.workspace.run_command(&format!("{command} {last_host}.json")).await;
+        let mut network = deployment.read_network();
+        alter_genesis(&mut network.genesis);
+        network.write(&deployment.workspace.get_path("network.json")).unwrap();
+        deployment.restart_hosts(&hosts).await;
         deployment
     }
 
@@ -208,7 +222,7 @@ async fn move_nodes(deployment: &mut Deployment) {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn network_changes_and_restarts_under_load() {
-    let mut deployment = Deployment::start(true).await;
+    let mut deployment = Deployment::start(true, |_| {}).await;
     let load = Load::start(&deployment.read_network());
     add_rollup_and_asset(&deployment).await;
     replace_keys(&mut deployment).await;
@@ -265,7 +279,7 @@ async fn replace_validator(deployment: &mut Deployment, index: usize, signers: &
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn every_validator_is_replaced_under_load() {
     // The validators hold the batches, so each replacement also changes the storage group.
-    let mut deployment = Deployment::start(false).await;
+    let mut deployment = Deployment::start(false, |_| {}).await;
     std::fs::copy(deployment.workspace.get_path("network.json"), deployment.workspace.get_path("first.json")).unwrap();
     let mut key_files =
         Vec::from_iter((0..4).map(|index| format!("{}/keys/base-{index}/node.key", GENESIS_HOSTS[index])));
@@ -294,4 +308,97 @@ async fn every_validator_is_replaced_under_load() {
     load.finish().await;
     // This file names no running validator.
     deployment.workspace.run_command("audit --network first.json").await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn validators_hand_the_batches_to_storage_nodes_under_load() {
+    // A group's changes are two certificate lifetimes apart.
+    let mut deployment = Deployment::start(false, |genesis| genesis.parameters.certificate_lifetime = 100).await;
+    let load = Load::start(&deployment.read_network());
+    let names = ["storage-0", "storage-1", "storage-2", "storage-3"];
+    deployment.add_host("epsilon", &names);
+    deployment.generate_keys("epsilon").await;
+    deployment.start_hosts(&["epsilon"]);
+    let target = names.map(|name| deployment.public_keys[name]);
+    let nodes = deployment.topology.list_host_nodes("epsilon").unwrap().into_iter().zip(target);
+    let arguments =
+        Vec::from_iter(nodes.map(|(node, key)| format!("{key}@{}", node.format_public_address(Port::Peer))));
+    let (workspace, command) = (&deployment.workspace, format!("change move-storage {}", arguments.join(" ")));
+    loop {
+        let output = workspace.run_command(&command).await;
+        let signed = workspace.run_command("change sign --key governor-0.key").await;
+        let added = names.iter().zip(target).filter(|(_, key)| signed.contains(&format!("The added key {key} must")));
+        let key_files = ["governor-1.key", "alpha/keys/base-0/node.key", "beta/keys/base-1/node.key"].map(String::from);
+        for key in added.map(|(name, _)| format!("epsilon/keys/{name}/node.key")).chain(key_files) {
+            workspace.run_command(&format!("change sign --key {key}")).await;
+        }
+        workspace.run_command("change submit").await;
+        std::fs::remove_file(workspace.get_path("change.json")).unwrap();
+        deployment.wait_for_registry(|registry| registry.rules.membership.pending.is_empty()).await;
+        workspace.run_command("registry --network network.json --update").await;
+        if output.contains("\n0 more changes") {
+            break;
+        }
+    }
+    deployment.wait_for_registry(|registry| registry.storage_groups == [target]).await;
+    workspace.assert_failure(&command, "has these nodes already").await;
+    load.wait_for_progress().await;
+    load.finish().await;
+    // It reads every batch since the genesis, and asks only the current group.
+    workspace.run_command("audit --network network.json").await;
+}
+
+/// Runs `interlane plan` on the first rows of the five-region layout, and returns the topology.
+async fn plan_five_regions(workspace: &Workspace, host_count: usize, rollup_count: usize) -> Topology {
+    let copy_file = |source: &str, name: &str, row_count: usize| {
+        let text = std::fs::read_to_string(Path::new(DEPLOY_DIRECTORY).join(source)).unwrap();
+        std::fs::write(workspace.get_path(name), String::from_iter(text.split_inclusive('\n').take(row_count)))
+            .unwrap();
+    };
+    copy_file("layouts/five-regions/hosts.csv", "hosts.csv", host_count + 1);
+    copy_file("layouts/five-regions/round-trips.csv", "round-trips.csv", usize::MAX);
+    copy_file("topology.toml", "template.toml", usize::MAX);
+    copy_file("balances.csv", "balances.csv", usize::MAX);
+    copy_file("layouts/rollups.csv", "rollups.csv", rollup_count + 1);
+    // A lower load keeps a small network within one reservation of ports.
+    let text = std::fs::read_to_string(workspace.get_path("rollups.csv")).unwrap();
+    std::fs::write(workspace.get_path("rollups.csv"), text.replace(",60000,", &format!(",{},", 1500 * host_count)))
+        .unwrap();
+    let command = "plan --hosts hosts.csv --rollups rollups.csv --round-trips round-trips.csv --template template.toml \
+                   --output planned.toml";
+    assert!(workspace.run_command(command).await.contains("Every group keeps its quorum"));
+    workspace.assert_failure(command, "planned.toml exists").await;
+    Topology::read(&workspace.get_path("planned.toml")).unwrap()
+}
+
+#[tokio::test]
+async fn the_plan_of_forty_members_gives_a_production_genesis() {
+    let (workspace, mut key_files) = (Workspace::new().await, String::new());
+    for Host { name, .. } in plan_five_regions(&workspace, 40, 40).await.hosts {
+        let keys =
+            workspace.run_command(&format!("keygen --topology planned.toml --host {name} --data-dir keys")).await;
+        std::fs::write(workspace.get_path(&format!("{name}.json")), keys).unwrap();
+        key_files += &format!(" {name}.json");
+    }
+    workspace.run_command(&format!("genesis --topology planned.toml --output-dir . --public-keys {key_files}")).await;
+    let registry = NetworkFile::read(&workspace.get_path("network.json")).unwrap().genesis.registry;
+    assert_eq!((registry.validators().len(), registry.chains.len()), (40, 41));
+    assert!(registry.storage_groups.iter().flatten().all(|node| !registry.validators().contains(node)));
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_planned_network_pays_without_its_central_region() {
+    let workspace = Workspace::new().await;
+    let topology = plan_five_regions(&workspace, 7, 3).await;
+    let mut deployment = Deployment::start_topology(workspace, topology, |_| {}).await;
+    let load = Load::start(&deployment.read_network());
+    load.wait_for_progress().await;
+    // It has two of seven validators and storage nodes, the leader and a verifier of every rollup.
+    for host in deployment.topology.hosts.iter().filter(|host| host.zone() == "us-east") {
+        assert!(deployment.daemons.remove(&host.name).unwrap().terminate().success());
+    }
+    assert_eq!(deployment.daemons.len(), 5);
+    load.wait_for_progress().await;
+    load.finish().await;
+    deployment.workspace.run_command("audit --network network.json").await;
 }

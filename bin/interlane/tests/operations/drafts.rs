@@ -1,6 +1,7 @@
 //! Drafts that depend on other changes, against the validators alone.
 
-use interlane_primitives::{Address, FeeParameters, Registry, RegistryOperation};
+use interlane_launcher::{files, get_unix_time_ms};
+use interlane_primitives::{Address, ApprovedChange, FeeParameters, Registry, RegistryOperation};
 
 use crate::program::{Workspace, wait_until};
 use crate::rules::{list_validator_configs, prepare_network};
@@ -77,4 +78,26 @@ async fn a_move_of_all_validators_is_reported_as_finalized() {
     workspace.run_command(&format!("change move-node {moves}")).await;
     workspace.run_command("change sign --key devnet/keys/governor.key").await;
     assert!(workspace.run_command("change submit").await.contains("is finalized"));
+}
+
+#[tokio::test]
+async fn a_draft_has_one_expiry_and_is_refused_after_it() {
+    let workspace = Workspace::new().await;
+    let (registry, _validators) = start_validators(&workspace);
+    let read_operations =
+        || files::read_json::<ApprovedChange>(&workspace.get_path("change.json")).unwrap().change.operations;
+    workspace.run_command("change set-fees --min-base-fee 500").await;
+    let expiry = read_operations().pop().unwrap();
+    let minimum_ms = get_unix_time_ms() + 13 * 86_400_000;
+    assert!(matches!(expiry, RegistryOperation::ExpireAt { timestamp_ms } if timestamp_ms > minimum_ms), "{expiry:?}");
+    workspace.run_command(&format!("change set-member --member North {}", registry.validators()[0])).await;
+    assert_eq!(read_operations()[2..], [expiry]);
+
+    workspace.run_command("change freeze --rollup rollup-0 --expires-in 1ms").await;
+    // A draft is checked against the finalized block, whose time can trail the clock.
+    workspace.wait_for_failure("change set-fees --min-base-fee 600", "the registry change expired").await;
+    workspace.run_command("change sign --key devnet/keys/governor.key").await;
+    workspace.assert_failure("change submit", "the registry change expired").await;
+    workspace.run_command("change --file next.json set-fees --min-base-fee 500").await;
+    assert!(submit_draft(&workspace, "next.json", 1).await.rules.freezes.is_empty());
 }

@@ -1,6 +1,6 @@
 //! A web explorer whose page is embedded in the program.
 //!
-//! It is an ordinary client of the public RPC. One set of samplers serves every viewer and runs only while a page is
+//! It is an ordinary client of the public RPC and of the peer ports. One set of samplers serves every viewer and runs only while a page is
 //! open, so the load on the nodes depends neither on the number of viewers nor on the network's traffic.
 
 mod channels;
@@ -22,6 +22,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use interlane_client::{Client, NetworkFile, Verifier};
+use interlane_health::HealthProber;
 use parking_lot::Mutex;
 use tokio::net::TcpListener;
 use tokio::sync::watch;
@@ -34,7 +35,7 @@ use crate::tracking::ProvedMessages;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
 /// The path, media type and contents of each file of the page.
-const WEB_FILES: [(&str, &str, &str); 10] = [
+const WEB_FILES: [(&str, &str, &str); 11] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
     ("/style.css", "text/css", include_str!("../web/style.css")),
@@ -43,6 +44,7 @@ const WEB_FILES: [(&str, &str, &str); 10] = [
     ("/charts.js", "text/javascript", include_str!("../web/charts.js")),
     ("/overview.js", "text/javascript", include_str!("../web/overview.js")),
     ("/outages.js", "text/javascript", include_str!("../web/outages.js")),
+    ("/members.js", "text/javascript", include_str!("../web/members.js")),
     ("/results.js", "text/javascript", include_str!("../web/results.js")),
     ("/messages.js", "text/javascript", include_str!("../web/messages.js")),
 ];
@@ -59,7 +61,7 @@ struct Explorer {
 }
 
 /// Serves the explorer of `network` on `listener`. It returns only on an error.
-pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()> {
+pub async fn serve(listener: TcpListener, network: NetworkFile, prober: HealthProber) -> io::Result<()> {
     let client = Client::new(network).map_err(io::Error::other)?;
     let explorer = Arc::new(Explorer {
         verifier: client.verifier().clone(),
@@ -78,7 +80,7 @@ pub async fn serve(listener: TcpListener, network: NetworkFile) -> io::Result<()
     }
     tokio::select! {
         biased;
-        result = overview::run_samplers(&explorer) => result,
+        result = overview::run_samplers(&explorer, prober) => result,
         result = axum::serve(listener, router.with_state(explorer.clone())) => result,
     }
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use interlane_client::ClientError;
 use interlane_client::parse::format_amount;
+use interlane_health::{HealthProber, HealthReport};
 use interlane_primitives::{ChainId, NetworkId, NodeId};
 use interlane_rpc_types::{BaseProgress, NetworkFile, Role};
 use serde::Serialize;
@@ -19,6 +20,8 @@ use crate::stalls::Stall;
 const MIN_INTERVAL: Duration = Duration::from_secs(1);
 /// On a large network the interval grows, which bounds the rate of requests.
 const INTERVAL_PER_CHAIN: Duration = Duration::from_millis(20);
+/// A round of probes opens a connection to every node.
+const MEMBER_INTERVAL: Duration = Duration::from_secs(5);
 const MAX_SERIES_POINTS: usize = 120;
 const MAX_EVENTS: usize = 20;
 
@@ -62,6 +65,10 @@ pub(crate) struct Overview {
     /// Newest first.
     events: VecDeque<Event>,
     pub nodes: Vec<NodeRow>,
+    /// The nodes of the registry, as their peer ports answer.
+    members: HealthReport,
+    /// When that round of probes ended, by the explorer's clock.
+    members_probed_ms: Option<u64>,
     pub channels: Vec<ChannelRow>,
     /// The chains whose channels are missing, because they do not answer or the network file lacks them.
     pub omitted_chains: Vec<ChainId>,
@@ -138,10 +145,18 @@ impl Overview {
 }
 
 /// Refreshes each section by itself, so that an unreachable chain does not hide the health of the nodes.
-pub(crate) async fn run_samplers(explorer: &Explorer) -> io::Result<()> {
+pub(crate) async fn run_samplers(explorer: &Explorer, prober: HealthProber) -> io::Result<()> {
     let interval = compute_interval(explorer.client.network());
     let (health, channels) = (HealthSampler::new(explorer.client.network())?, ChannelSampler::default());
+    let prober = tokio::sync::Mutex::new(prober);
+    let sample_members = || async {
+        let report = prober.lock().await.probe_nodes().await;
+        let mut overview = explorer.overview.lock();
+        (overview.members, overview.members_probed_ms) = (report, Some(get_unix_time_ms()));
+        Ok(())
+    };
     tokio::join!(
+        repeat_sample(explorer, "members", MEMBER_INTERVAL, sample_members),
         repeat_sample(explorer, "nodes", interval, || health.take_sample(explorer)),
         repeat_sample(explorer, "channels", interval, || channels.take_sample(explorer)),
         repeat_sample(explorer, "supply", 2 * interval, || sample_supply(explorer)),

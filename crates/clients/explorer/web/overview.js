@@ -12,6 +12,7 @@ import {
   setChildren,
   shortenHash,
 } from "./elements.js";
+import { renderMembers } from "./members.js";
 import { describeAge } from "./outages.js";
 
 const WINDOW_SAMPLES = 60;
@@ -92,6 +93,7 @@ export function renderOverview(overview, getChainName) {
   }
   renderFigures(overview);
   renderNodes(overview);
+  renderMembers(overview);
   renderWaits(overview, getChainName);
   drawHeatMap(overview, getChainName);
   const period = [overview.nowMs, WINDOW_SAMPLES * overview.intervalMs];

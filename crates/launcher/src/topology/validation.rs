@@ -101,6 +101,8 @@ impl Topology {
             let (description, quorum) =
                 (format!("the verifiers of {}", rollup.name), self.get_verifier_threshold(chain.verifiers.len()));
             groups.push(Group { description, nodes: &chain.verifiers, quorum, unsafe_count: Some(quorum) });
+            let description = format!("the batchers of {}", rollup.name);
+            groups.push(Group { description, nodes: &chain.batchers, quorum: 1, unsafe_count: None });
         }
         groups
     }
@@ -136,16 +138,20 @@ impl Topology {
         Ok(())
     }
 
-    /// Returns one line for each zone whose loss would halt a part of the network.
-    pub fn describe_zone_risks(&self, placement: &Placement<'_>) -> Vec<String> {
+    /// Returns one line for each zone, and each named member, whose loss would halt a part of the network.
+    pub fn describe_outage_risks(&self, placement: &Placement<'_>) -> Vec<String> {
         let groups = self.list_groups(placement);
-        let describe_zone = |zone| {
-            let mut halted = groups
-                .iter()
-                .filter(|group| group.nodes.iter().filter(|node| node.host.zone() != zone).count() < group.quorum);
+        let describe_outage = |subject: String, is_lost: &dyn Fn(&Host) -> bool| {
+            let count_survivors = |group: &Group<'_>| group.nodes.iter().filter(|node| !is_lost(node.host)).count();
+            let mut halted = groups.iter().filter(|group| count_survivors(group) < group.quorum);
             let description = &halted.next()?.description;
-            Some(format!("without zone {zone}, {description} and {} other groups have no quorum", halted.count()))
+            Some(format!("without {subject}, {description} and {} other groups have no quorum", halted.count()))
         };
-        BTreeSet::from_iter(self.hosts.iter().map(Host::zone)).into_iter().filter_map(describe_zone).collect()
+        let zones = BTreeSet::from_iter(self.hosts.iter().map(Host::zone)).into_iter();
+        let members = BTreeSet::from_iter(self.hosts.iter().filter_map(|host| host.member.as_deref())).into_iter();
+        (zones.map(|zone| describe_outage(format!("zone {zone}"), &|host| host.zone() == zone)))
+            .chain(members.map(|member| describe_outage(format!("member {member}"), &|host| host.member() == member)))
+            .flatten()
+            .collect()
     }
 }

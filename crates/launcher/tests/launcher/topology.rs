@@ -34,7 +34,7 @@ fn example_gives_a_reproducible_genesis_without_secrets() {
         file.rollups[0].rpc_urls[..2],
         ["http://alpha.example.org:8521/52001", "http://beta.example.org:8531/52001"]
     );
-    assert!(topology.describe_zone_risks(&topology.compute_placement().unwrap()).is_empty());
+    assert!(topology.describe_outage_risks(&topology.compute_placement().unwrap()).is_empty());
 }
 
 #[test]
@@ -156,7 +156,7 @@ fn placement_balances_skewed_load_and_spreads_replicas_over_zones() {
         let mean = loads.values().sum::<f64>() / placement.nodes.iter().filter(|node| node.role == role).count() as f64;
         assert!(loads.values().all(|load| *load < 1.05 * mean), "{role} loads {loads:?} exceed their mean {mean}");
     }
-    assert!(topology.describe_zone_risks(&placement)[0].starts_with("without zone region-0, the base validators"));
+    assert!(topology.describe_outage_risks(&placement)[0].starts_with("without zone region-0, the base validators"));
 }
 
 /// Returns a topology of `member_count` members in five zones. Each has a validator, and the first `storage_count` a storage node.
@@ -190,7 +190,7 @@ fn storage_groups_stay_small_and_have_their_own_keys_for_any_member_count() {
         assert_eq!(placement.storage_groups.concat().len(), member_count);
     }
     let topology = create_consortium(40, 35);
-    assert_eq!(topology.describe_zone_risks(&topology.compute_placement().unwrap()), [""; 0]);
+    assert_eq!(topology.describe_outage_risks(&topology.compute_placement().unwrap()), [""; 0]);
     assert_eq!(create_consortium(7, 0).compute_placement().unwrap().storage_groups[0].len(), 7);
     assert_error(create_consortium(8, 0).compute_placement(), "every batch would go to all 8 validators");
     let local_topology = LocalSpec { validator_count: 40, ..LocalSpec::default() }.create_topology().unwrap();

@@ -1,10 +1,11 @@
 //! Requests and subscriptions that nodes exchange, in one module for each role that answers them.
 //!
 //! Method ids are grouped by role: 1xx base validators, 2xx storage nodes, 3xx sequencers, 4xx rollup nodes,
-//! 5xx read replicas.
+//! 5xx read replicas, 9xx every role.
 
 pub mod base;
 pub mod compression;
+pub mod health;
 pub mod log;
 pub mod replica;
 pub mod rollup;

@@ -83,6 +83,8 @@ define_features! {
         ForwardingPrice,
         /// Validators, storage nodes and governors can be replaced, and the registry names the holders of keys.
         Membership,
+        /// A signed change of the registry can have an expiry.
+        ChangeExpiry,
     }
 }
 

@@ -246,6 +246,10 @@ pub enum RegistryOperation {
         node: NodeId,
         member: String,
     },
+    /// Makes its change invalid in a block with a later timestamp, so that nobody can submit an abandoned one.
+    ExpireAt {
+        timestamp_ms: u64,
+    },
 }
 
 /// Operations that the governors approve together.

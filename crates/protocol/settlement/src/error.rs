@@ -89,6 +89,10 @@ pub enum SettlementError {
 
     #[error("wrong sequence number of a registry change: expected {expected}, actual {actual}")]
     ChangeSequence { expected: u64, actual: u64 },
+    #[error(
+        "the registry change expired at Unix time {expiry_ms} ms, and block time is {timestamp_ms}; draft it again"
+    )]
+    ChangeExpired { expiry_ms: u64, timestamp_ms: u64 },
     #[error("node {0} is not a sequencer")]
     UnknownSequencer(NodeId),
     #[error("node {node} is not a verifier of rollup {chain}")]

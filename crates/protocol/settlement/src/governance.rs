@@ -24,6 +24,7 @@ impl BlockBuilder<'_> {
         self.add_operation(Phase::Changes, approved, |builder, approved| {
             let (change, parent, current) = (&approved.change, &builder.parent, &builder.state.registry);
             check_sequence(current, change)?;
+            check_expiry(change, builder.timestamp_ms)?;
             verify_approval(builder.verifier, current, &approved)?;
 
             let registry = apply_change(current, change, parent.genesis_parameters(), builder.height())?;
@@ -59,6 +60,7 @@ pub fn preview_change(
     change: &RegistryChange,
 ) -> Result<Registry, SettlementError> {
     check_sequence(registry, change)?;
+    check_expiry(change, header.timestamp_ms)?;
     let changed = apply_change(registry, change, &genesis.parameters, header.height + 1)?;
     check_new_problems(registry, change, &changed, genesis.fault_key, RulesVersion::NEWEST)?;
     let reprices_calls = |operation: &RegistryOperation| match operation {
@@ -79,6 +81,15 @@ fn check_sequence(registry: &Registry, change: &RegistryChange) -> Result<(), Se
     if actual == expected { Ok(()) } else { Err(SettlementError::ChangeSequence { expected, actual }) }
 }
 
+fn check_expiry(change: &RegistryChange, timestamp_ms: u64) -> Result<(), SettlementError> {
+    change.operations.iter().try_for_each(|operation| match *operation {
+        RegistryOperation::ExpireAt { timestamp_ms: expiry_ms } if expiry_ms < timestamp_ms => {
+            Err(SettlementError::ChangeExpired { expiry_ms, timestamp_ms })
+        }
+        _ => Ok(()),
+    })
+}
+
 fn apply_change(
     current: &Registry,
     change: &RegistryChange,
@@ -88,6 +99,7 @@ fn apply_change(
     let version = current.rules.get_current_version();
     let needs_governors = |operation: &RegistryOperation| match operation {
         RegistryOperation::ActivateRules(_) => false,
+        RegistryOperation::ExpireAt { .. } => !version.has(Feature::ChangeExpiry),
         RegistryOperation::RevokeVerifier { .. }
         | RegistryOperation::FreezeChain(_)
         | RegistryOperation::ResumeChain(_) => !version.has(Feature::ValidatorEmergencyOperations),
@@ -154,6 +166,7 @@ fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
             Some(Feature::EmergencyOperations)
         }
         RegistryOperation::SetFees { .. } => Some(Feature::BaseFees),
+        RegistryOperation::ExpireAt { .. } => Some(Feature::ChangeExpiry),
         RegistryOperation::SetValidators { .. }
         | RegistryOperation::SetStorageGroup { .. }
         | RegistryOperation::CancelMembers(_)
@@ -173,7 +186,12 @@ fn check_new_problems(
 ) -> Result<(), SettlementError> {
     // These cannot wait. A freeze keeps a key that was to retire, whose address its successor may already have.
     let removes_power = |operation: &RegistryOperation| {
-        matches!(operation, RegistryOperation::FreezeChain(_) | RegistryOperation::RevokeVerifier { .. })
+        matches!(
+            operation,
+            RegistryOperation::FreezeChain(_)
+                | RegistryOperation::RevokeVerifier { .. }
+                | RegistryOperation::ExpireAt { .. }
+        )
     };
     if version.has(Feature::UncheckedEmergencyChanges) && change.operations.iter().all(removes_power) {
         return Ok(());
@@ -235,6 +253,7 @@ fn apply_operation(
             }
             registry.chains.push(spec);
         }
+        RegistryOperation::ExpireAt { .. } => {}
         RegistryOperation::AddAsset(spec) => registry.assets.push(spec),
         RegistryOperation::SetOperators { chain, operators } => find_rollup(registry, chain)?.operators = operators,
         RegistryOperation::SetVerifiers { chain, verifiers, threshold } => {

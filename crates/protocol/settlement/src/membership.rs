@@ -9,6 +9,7 @@ use interlane_primitives::{
 };
 
 use crate::builder::Phase;
+use crate::safety::keeps_correct_holder;
 use crate::validation::{require, validate_consensus_parameters, validate_count, validate_group};
 use crate::{BlockBuilder, ConfigurationError, Settlement, SettlementError};
 
@@ -188,11 +189,10 @@ pub(crate) fn validate_pending_members(registry: &Registry) -> Result<(), Config
             }
             continue;
         }
-        // The removed nodes may stop at once. Each quorum of the current members must then still have a correct node.
         let (holder_count, fault_count) =
             (get_quorum(current.len()).saturating_sub(removed.len()), get_fault_tolerance(members.len()));
         require!(
-            holder_count > fault_count,
+            keeps_correct_holder(current.len(), removed.len(), members.len()),
             "a batch of {group} could remain on only {holder_count} of its {} new members, of which {fault_count} may \
              be faulty; add or remove fewer nodes in one change",
             members.len()

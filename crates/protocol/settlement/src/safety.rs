@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use alloy_primitives::address;
-use interlane_primitives::{Address, NodeGroup, NodeId, Registry, find_fee_parameters, get_fault_tolerance};
+use interlane_primitives::{
+    Address, NodeGroup, NodeId, Registry, find_fee_parameters, get_fault_tolerance, get_quorum,
+};
 
 use crate::defects::get_endpoint;
 
@@ -46,6 +48,12 @@ pub fn find_dominant_holder(group: &str, holders: &[String], unsafe_count: usize
     Some(format!("{holder} holds {key_count} of the {total} keys of {group}, enough to break safety alone"))
 }
 
+/// Returns whether each certified batch of a storage group of `current_size` keeps a correct holder among `next_size`
+/// members, although `removed_count` nodes may stop at once.
+pub fn keeps_correct_holder(current_size: usize, removed_count: usize, next_size: usize) -> bool {
+    get_quorum(current_size).saturating_sub(removed_count) > get_fault_tolerance(next_size)
+}
+
 /// Describes every unsafe arrangement in a valid `registry`.
 pub fn list_risks(registry: &Registry) -> Vec<String> {
     let mut risks = Vec::from_iter(find_quorum_risk(registry, "the base validators", registry.validators()));
@@ -77,7 +85,7 @@ pub(crate) fn find_fee_risk(registry: &Registry) -> Option<String> {
 }
 
 /// A genesis does not say whether its topology was a test network's, but only those have unsafe validators or a fault key.
-pub(crate) fn is_test_network(registry: &Registry, fault_key: Option<NodeId>) -> bool {
+pub fn is_test_network(registry: &Registry, fault_key: Option<NodeId>) -> bool {
     fault_key.is_some() || find_quorum_risk(registry, "the base validators", registry.validators()).is_some()
 }
 

@@ -363,3 +363,22 @@ fn no_change_gives_one_member_enough_keys_to_break_safety() {
     let error = harness.apply_change(vec![name(&validators[1], "south")]).err().unwrap().to_string();
     assert!(error.contains("member south holds 2 of the 4 keys"), "{error}");
 }
+
+#[test]
+fn a_signed_change_is_valid_up_to_its_expiry() {
+    for has_governors in [true, false] {
+        let mut harness = Harness::with_genesis(|genesis| genesis.registry.governors.retain(|_| has_governors));
+        let signers = if has_governors { &harness.network.governors } else { &harness.network.validators };
+        let timestamp_ms = harness.settlement.get_next_interval_ms();
+        let [expired, valid] = [timestamp_ms - 1, timestamp_ms].map(|timestamp_ms| {
+            harness.sign_change(vec![set_address(&create_key(0)), ExpireAt { timestamp_ms }], signers)
+        });
+        let mut stripped = expired.clone();
+        stripped.change.operations.pop();
+        assert!(matches!(harness.get_refusal(|builder| builder.add_change(stripped)), Error::Signature(_)));
+        let expected = Error::ChangeExpired { expiry_ms: timestamp_ms - 1, timestamp_ms };
+        assert_eq!(harness.get_refusal(|builder| builder.add_change(expired)), expected);
+        harness.append(|_, builder| builder.add_change(valid));
+        assert!(harness.settlement.registry().addresses.contains_key(&create_key(0).id()));
+    }
+}
