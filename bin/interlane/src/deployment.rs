@@ -85,6 +85,13 @@ pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
         }
     }
     let chain_geneses = import_allocations(&topology, &args.output_dir.join(ALLOCATION_DIRECTORY))?;
+    for (chain, genesis) in topology.iter_chains().zip(&chain_geneses).filter(|(chain, _)| chain.old_chain.is_some()) {
+        let supply = genesis.supplies.first().unwrap_or(&0);
+        println!(
+            "Imported {} with {supply} units of the native asset, as allocation {}",
+            chain.name, genesis.allocation_hash
+        );
+    }
     let network_file = assemble_network(&topology, &public_keys, chain_geneses, timestamp_ms)?;
     files::write_json(&network_path, &network_file)?;
     println!(

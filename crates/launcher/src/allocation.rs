@@ -1,13 +1,13 @@
 //! Allocation files on disk: importing them, and finding them by their hash.
 
 use std::{
-    io,
+    io::{self, BufRead},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
 };
 
-use interlane_execution::Allocation;
+use interlane_execution::{ALLOCATION_VERSION, Allocation, IMPORT_VERSION};
 use interlane_primitives::{AssetSpec, ChainGenesis, Hash, Hashable};
 use interlane_runtime::is_resource_error;
 
@@ -15,6 +15,7 @@ use crate::{
     NodeError,
     balances::parse_balances,
     files::{self, Secrecy},
+    import::{OldChain, import_state},
 };
 
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -88,14 +89,30 @@ fn read_encoded_allocation(path: &Path) -> Result<Allocation, NodeError> {
     Allocation::decode(&std::fs::read(path).map_err(NodeError::for_path(path))?).map_err(NodeError::for_contents(path))
 }
 
-/// Reads an encoded allocation or, if `path` ends in `.csv`, rows of an address, an asset symbol and an amount in the
-/// asset's smallest unit.
-pub fn read_allocation(path: &Path, assets: &[AssetSpec]) -> Result<Allocation, NodeError> {
-    if !path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv")) {
-        return read_encoded_allocation(path);
-    }
-    let bytes = std::fs::read(path).map_err(NodeError::for_path(path))?;
-    parse_balances(&bytes, assets).map_err(NodeError::for_contents(path))
+/// Reads an encoded allocation, a JSON dump of the state of `old_chain` or, if `path` ends in `.csv`, rows of an address,
+/// an asset symbol and an amount in the asset's smallest unit.
+pub fn read_allocation(
+    path: &Path,
+    assets: &[AssetSpec],
+    old_chain: Option<&OldChain>,
+) -> Result<Allocation, NodeError> {
+    let mut file = io::BufReader::new(std::fs::File::open(path).map_err(NodeError::for_path(path))?);
+    let allocation = if path.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("csv")) {
+        let bytes = std::fs::read(path).map_err(NodeError::for_path(path))?;
+        parse_balances(&bytes, assets).map_err(NodeError::for_contents(path))?
+    } else if matches!(file.fill_buf().map_err(NodeError::for_path(path))?, [ALLOCATION_VERSION | IMPORT_VERSION, ..]) {
+        read_encoded_allocation(path)?
+    } else {
+        let imported = import_state(file, old_chain).map_err(NodeError::for_contents(path))?;
+        Allocation { groups: Vec::new(), imported: Some(imported) }
+    };
+    require!(
+        allocation.imported.is_some() == old_chain.is_some(),
+        "a chain must have old_chain exactly if its allocation is a state dump, and {} is {}one",
+        path.display(),
+        if old_chain.is_some() { "not " } else { "" }
+    );
+    Ok(allocation)
 }
 
 #[cfg(test)]

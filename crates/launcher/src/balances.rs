@@ -90,9 +90,9 @@ pub(crate) fn parse_balances(input: &[u8], assets: &[AssetSpec]) -> Result<Alloc
     for rows in Vec::from_iter(balances).chunk_by(|left, right| left.0.0 == right.0.0) {
         groups.entry(rows.iter().map(|&((_, asset), amount)| (asset, amount)).collect()).or_default().push(rows[0].0.0);
     }
-    Ok(Allocation {
-        groups: groups.into_iter().map(|(balances, addresses)| AccountGroup::new(addresses, balances)).collect(),
-    })
+    Ok(Allocation::new(
+        groups.into_iter().map(|(balances, addresses)| AccountGroup::new(addresses, balances)).collect(),
+    ))
 }
 
 fn parse_row(fields: &[&str], assets: &[AssetSpec]) -> Result<(Address, AssetIndex, Amount), String> {

@@ -10,7 +10,9 @@ use interlane_rpc_types::{AssetEntry, ChainEntry, NETWORK_FILE_VERSION, NetworkF
 use interlane_settlement::safety::{PUBLIC_ACCOUNTS, list_risks};
 
 use crate::{
-    AllocationFile, NodeError, read_allocation,
+    AllocationFile, NodeError,
+    import::check_chain_ids,
+    read_allocation,
     topology::{ChainPlacement, Port, Topology, TopologyNode},
 };
 
@@ -148,15 +150,24 @@ pub fn create_network_file(genesis: &Genesis, registry: &Registry) -> NetworkFil
 
 /// Checks the allocation of each chain, writes its encoded form to `directory`, and returns the chains' initial states.
 pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<ChainGenesis>, NodeError> {
+    check_chain_ids(topology)?;
     let mut chain_geneses = Vec::new();
     for chain in topology.iter_chains() {
+        require!(
+            chain.old_chain.is_none() || chain.allocation.is_some(),
+            "chain {} has old_chain and no allocation",
+            chain.name
+        );
         let allocation = chain
             .allocation
             .as_ref()
-            .map(|path| read_allocation(path, &topology.list_assets()))
+            .map(|path| read_allocation(path, &topology.list_assets(), chain.old_chain.as_ref()))
             .transpose()?
             .unwrap_or_default();
-        let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses);
+        // Every public chain has small amounts in these accounts.
+        let imported = allocation.imported.iter().flat_map(|imported| &imported.wallets);
+        let imported = imported.filter(|wallet| wallet.balance >= 10_u128.pow(18)).map(|wallet| &wallet.address);
+        let mut addresses = allocation.groups.iter().flat_map(|group| &group.addresses).chain(imported);
         if let Some(address) = addresses.find(|address| PUBLIC_ACCOUNTS.contains(address)) {
             require!(
                 topology.test_network,

@@ -54,7 +54,7 @@ impl BaseView for GenesisBase {
 }
 
 pub fn create_allocation() -> Allocation {
-    Allocation { groups: vec![AccountGroup::new(vec![WALLET.address()], vec![(AssetIndex::NATIVE, 1 << 60)])] }
+    Allocation::new(vec![AccountGroup::new(vec![WALLET.address()], vec![(AssetIndex::NATIVE, 1 << 60)])])
 }
 
 pub fn sign_gateway_call(chain: ChainId, input: &[u8]) -> Bytes {

@@ -60,7 +60,7 @@ impl Clients {
 
     pub fn create_allocation(&self) -> Allocation {
         let addresses = self.wallets.iter().map(Wallet::address).collect();
-        Allocation { groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])] }
+        Allocation::new(vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])])
     }
 
     /// With `probability`, creates a local payment, a message, a deposit or a withdrawal. Some expire or revert.

@@ -66,7 +66,7 @@ pub fn build_allocation(workload: &Workload, wallets: &Wallets, chain: ChainInde
     });
     let markets = workload.swaps.filter(|_| chain != ChainIndex::LEDGER);
     let swap_contracts = markets.into_iter().flat_map(|markets| markets.build_contracts(wallets.list_addresses(chain)));
-    Allocation { groups: holders.into_iter().map(fund_holders).chain(contracts).chain(swap_contracts).collect() }
+    Allocation::new(holders.into_iter().map(fund_holders).chain(contracts).chain(swap_contracts).collect())
 }
 
 /// Computes the genesis of every chain, and writes its allocation file to `directory`.

@@ -25,5 +25,5 @@ pub fn create_devnet_allocation(asset_count: usize) -> Allocation {
     let get_balance =
         |index| (AssetIndex(index as u16), INITIAL_UNITS * Amount::pow(10, create_asset(index).decimals.into()));
     let addresses = list_devnet_accounts().iter().map(|account| account.address).collect();
-    Allocation { groups: vec![AccountGroup::new(addresses, (0..asset_count).map(get_balance).collect())] }
+    Allocation::new(vec![AccountGroup::new(addresses, (0..asset_count).map(get_balance).collect())])
 }

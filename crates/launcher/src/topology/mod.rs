@@ -18,7 +18,7 @@ pub use placement::{ChainPlacement, Placement};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
 pub use storage::{LARGE_STORAGE_GROUP_SIZE, get_storage_group_size};
 
-use crate::{NodeError, Settings, files, has_chains};
+use crate::{NodeError, OldChain, Settings, files, has_chains};
 
 /// Version of the topology format.
 pub const TOPOLOGY_VERSION: u32 = 1;
@@ -127,6 +127,8 @@ pub struct Chain {
     pub fee_account: Address,
     /// The file with the chain's initial balances and contracts. Without it the chain starts empty.
     pub allocation: Option<PathBuf>,
+    /// The chain whose state `allocation` holds, if that is a state dump.
+    pub old_chain: Option<OldChain>,
     /// Expected load, relative to the other rollups. The default is 1.
     pub load: Option<f64>,
     /// Names the chain's operators. Automatic placement gives a named node no other chains.

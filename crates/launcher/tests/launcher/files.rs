@@ -15,7 +15,7 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
     let read_rows = |text: String| {
         let path = directory.path().join("Balances.CSV");
         fs::write(&path, text).unwrap();
-        read_allocation(&path, &read_example().list_assets())
+        read_allocation(&path, &read_example().list_assets(), None)
     };
     let clean = read_rows(format!("{ADDRESS},ETH,1\n{ADDRESS},USD,2\n")).unwrap();
     let exported = format!(
@@ -43,7 +43,7 @@ fn balances_from_a_spreadsheet_equal_clean_ones_and_bad_rows_are_named() {
     for bytes in [windows_1252, utf_16] {
         let path = directory.path().join("encoded.csv");
         fs::write(&path, bytes).unwrap();
-        assert_eq!(read_allocation(&path, &read_example().list_assets()).unwrap(), clean);
+        assert_eq!(read_allocation(&path, &read_example().list_assets(), None).unwrap(), clean);
     }
     assert_eq!(clean.compute_genesis().unwrap().supplies, [1, 2]);
     let numbered = read_rows(format!("address,asset,amount,id\n{ADDRESS},ETH,1000,100\n{ADDRESS},USD,1e6,101"));
@@ -82,7 +82,7 @@ fn a_balance_row_never_picks_among_assets_with_one_symbol() {
     fs::write(&path, format!("{ADDRESS},USD,1")).unwrap();
     let mut assets = read_example().list_assets();
     assets[0].symbol = "usd".into();
-    assert_error(read_allocation(&path, &assets), "several assets have the same symbol");
+    assert_error(read_allocation(&path, &assets, None), "several assets have the same symbol");
 }
 
 #[test]

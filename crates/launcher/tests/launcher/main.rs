@@ -2,6 +2,7 @@
 
 mod damage;
 mod files;
+mod import;
 mod planner;
 mod retention;
 mod topology;

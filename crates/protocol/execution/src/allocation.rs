@@ -1,6 +1,7 @@
 //! The allocation file: a chain's accounts at block 0.
 
 use std::collections::BTreeMap;
+use std::io;
 
 use alloy_primitives::keccak256;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -9,11 +10,15 @@ use interlane_primitives::codec::{self, DecodeError};
 use interlane_primitives::{Address, Amount, AssetIndex, Bytes, ChainGenesis, ChainSpec, Hash, Hashable};
 use rayon::prelude::*;
 
-use crate::GenesisError;
 use crate::layout::{Account, derive_account_key, derive_balance_key, derive_code_hash_key, derive_storage_key};
+use crate::{GenesisError, ImportedState};
 
-/// Version of the allocation file.
+/// Version of an allocation file without an imported state.
 pub const ALLOCATION_VERSION: u8 = 1;
+/// Version of a file in which an imported state follows the groups.
+pub const IMPORT_VERSION: u8 = 2;
+/// The longest code that a transaction can deploy, or an import can bring.
+pub const MAX_CODE_BYTES: usize = revm::primitives::eip170::MAX_CODE_SIZE;
 
 /// Why an allocation is invalid.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -26,6 +31,8 @@ pub enum AllocationError {
     SupplyOverflow(AssetIndex),
     #[error("group {0} of the allocation has storage but no code")]
     StorageWithoutCode(usize),
+    #[error("the allocation lacks the code with hash {0}")]
+    MissingCode(Hash),
 }
 
 /// Accounts that each start with the same balances, code and storage. An account takes 20 bytes of the file.
@@ -79,9 +86,18 @@ impl AccountGroup {
 }
 
 /// A chain's accounts at block 0. An address belongs to one group.
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Allocation {
     pub groups: Vec<AccountGroup>,
+    pub imported: Option<ImportedState>,
+}
+
+/// An absent import takes no byte, because existing networks name their allocations by hash.
+impl BorshSerialize for Allocation {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.groups.serialize(writer)?;
+        self.imported.as_ref().map_or(Ok(()), |imported| imported.serialize(writer))
+    }
 }
 
 impl Hashable for Allocation {
@@ -89,14 +105,23 @@ impl Hashable for Allocation {
 }
 
 impl Allocation {
+    /// Returns an allocation without an imported state.
+    pub fn new(groups: Vec<AccountGroup>) -> Self {
+        Self { groups, imported: None }
+    }
+
     /// Returns the content of the allocation file.
     pub fn encode(&self) -> Vec<u8> {
-        codec::encode_versioned(ALLOCATION_VERSION, self)
+        codec::encode_versioned(if self.imported.is_some() { IMPORT_VERSION } else { ALLOCATION_VERSION }, self)
     }
 
     /// Decodes the content of an allocation file.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        codec::decode_versioned(ALLOCATION_VERSION, bytes)
+        if bytes.first() == Some(&ALLOCATION_VERSION) {
+            return codec::decode_versioned(ALLOCATION_VERSION, bytes).map(Self::new);
+        }
+        codec::decode_versioned(IMPORT_VERSION, bytes)
+            .map(|(groups, imported)| Self { groups, imported: Some(imported) })
     }
 
     /// Checks the allocation, and returns what the network's genesis says of it.
@@ -114,12 +139,22 @@ impl Allocation {
         for group in &self.groups {
             group.append_entries(&mut keys, &mut values);
         }
+        for (key, value) in self.imported.iter().flat_map(ImportedState::iter_entries) {
+            keys.push((key, u32::try_from(values.len()).expect("an allocation has fewer than 2^32 values")));
+            values.push(value);
+        }
         // Of two values for one storage slot, the later one counts.
         keys.par_sort_unstable_by(|left, right| compare_state_keys(&left.0, &right.0).then(right.1.cmp(&left.1)));
         keys.dedup_by_key(|&mut (key, _)| key);
         keys.retain(|&(_, value_index)| !values[value_index as usize].is_zero());
         let codes = self.groups.iter().filter(|group| !group.code.is_empty());
-        let codes = codes.map(|group| (keccak256(&group.code), group.code.clone())).collect();
+        let imported_codes = self.imported.iter().flat_map(|imported| imported.codes.values());
+        let codes = codes.map(|group| &group.code).chain(imported_codes).map(|code| (keccak256(code), code.clone()));
+        let codes = BTreeMap::from_iter(codes);
+        let mut contracts = self.imported.iter().flat_map(|imported| &imported.contracts);
+        if let Some(contract) = contracts.find(|contract| !codes.contains_key(&contract.code_hash)) {
+            return Err(AllocationError::MissingCode(contract.code_hash));
+        }
         Ok(GenesisEntries { keys, values, codes, allocation_hash: self.compute_hash(), supplies })
     }
 
@@ -132,21 +167,23 @@ impl Allocation {
                 return Err(AllocationError::StorageWithoutCode(group_index));
             }
         }
-        let addresses = Vec::from_iter(self.groups.iter().flat_map(|group| &group.addresses));
+        let imported = self.imported.iter().flat_map(ImportedState::iter_accounts).map(|account| &account.address);
+        let addresses = Vec::from_iter(self.groups.iter().flat_map(|group| &group.addresses).chain(imported));
         find_duplicate(addresses.into_iter()).map_or(Ok(()), |&address| Err(AllocationError::DuplicateAddress(address)))
     }
 
     fn sum_supplies(&self) -> Result<Vec<Amount>, AllocationError> {
         let mut supplies: Vec<Amount> = Vec::new();
-        for group in &self.groups {
-            for &(asset, amount) in &group.balances {
-                let index = usize::from(asset.0);
-                supplies.resize(supplies.len().max(index + 1), 0);
-                supplies[index] = amount
-                    .checked_mul(group.addresses.len() as Amount)
-                    .and_then(|total| total.checked_add(supplies[index]))
-                    .ok_or(AllocationError::SupplyOverflow(asset))?;
-            }
+        let grouped = self.groups.iter().flat_map(|group| {
+            group.balances.iter().map(|&(asset, amount)| (asset, amount.checked_mul(group.addresses.len() as Amount)))
+        });
+        let imported = self.imported.iter().flat_map(ImportedState::iter_accounts);
+        for (asset, total) in grouped.chain(imported.map(|account| (AssetIndex::NATIVE, Some(account.balance)))) {
+            let index = usize::from(asset.0);
+            supplies.resize(supplies.len().max(index + 1), 0);
+            supplies[index] = total
+                .and_then(|total| total.checked_add(supplies[index]))
+                .ok_or(AllocationError::SupplyOverflow(asset))?;
         }
         Ok(supplies)
     }

@@ -21,7 +21,8 @@ impl ChainOrigin {
     /// Describes the chain at `index` of `registry`, whose states share `codes`.
     pub fn new(network_id: NetworkId, registry: &Registry, index: ChainIndex, codes: Arc<dyn CodeStore>) -> Self {
         let spec = &registry.chains[usize::from(index.0)];
-        let context = ChainContext { index, fee_account: spec.fee_account, codes, has_disk_reads: false.into() };
+        let (has_disk_reads, block_number_offset) = Default::default();
+        let context = ChainContext { index, fee_account: spec.fee_account, codes, has_disk_reads, block_number_offset };
         let input_hash = ChainRecord::from_genesis(network_id, spec).input.hash;
         // Wallets take their fee cap from the newest block, which is this one until the chain is used.
         let base_fee = find_fee_parameters(registry.rules.get_fee_changes_at(0), Some(spec.id)).min_base_fee;

@@ -27,6 +27,8 @@ pub(crate) struct ChainContext {
     pub codes: Arc<dyn CodeStore>,
     /// Whether the contract calls of the last executed block have needed the disk. It affects no result.
     pub has_disk_reads: AtomicBool,
+    /// Every state of the chain holds the same value.
+    pub block_number_offset: std::sync::OnceLock<u64>,
 }
 
 /// A chain's state after one block. It is immutable, cheap to clone and valid for as long as it is held.

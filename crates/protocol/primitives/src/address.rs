@@ -35,6 +35,11 @@ pub fn deserialize_checked_address<'de, D: Deserializer<'de>>(deserializer: D) -
 
 /// Returns whether nobody can spend from `address`: zero, a precompile, the gateway, or a present or future asset.
 pub fn is_reserved_address(address: Address) -> bool {
+    address <= LAST_PRECOMPILE || is_system_contract(address)
+}
+
+/// Returns whether `address` is that of the gateway, or of a present or future token.
+pub fn is_system_contract(address: Address) -> bool {
     let asset = AssetIndex(u16::from_be_bytes([address[18], address[19]]));
-    address <= LAST_PRECOMPILE || address == GATEWAY_ADDRESS || address == derive_asset_address(asset)
+    address == GATEWAY_ADDRESS || (asset != AssetIndex::NATIVE && address == derive_asset_address(asset))
 }

@@ -113,7 +113,7 @@ pub(crate) fn run_configured_node(
     test: impl AsyncFnOnce(TestNode),
 ) {
     let addresses = (0..WALLET_COUNT).map(|index| create_wallet(index).address()).collect();
-    let allocation = Allocation { groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])] };
+    let allocation = Allocation::new(vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])]);
     let mut keys = TestNetwork::new(1);
     keys.genesis.registry.chains[1].genesis = allocation.compute_genesis().unwrap();
     let registry = Arc::new(keys.genesis.registry.clone());

@@ -56,7 +56,7 @@ impl Scenario {
     pub fn new() -> Self {
         let wallet = Wallet::from_private_key(Hash::repeat_byte(1)).unwrap();
         let group = AccountGroup::new(vec![wallet.address()], vec![(AssetIndex::NATIVE, GENESIS_BALANCE)]);
-        let allocation = Allocation { groups: vec![group] };
+        let allocation = Allocation::new(vec![group]);
         let mut network = TestNetwork::new(2);
         network
             .genesis

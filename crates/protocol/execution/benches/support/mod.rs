@@ -51,7 +51,7 @@ pub fn create_genesis(
     version: RulesVersion,
 ) -> (Base, ChainState) {
     let assets = [0, 1].map(AssetIndex);
-    let allocation = Allocation { groups: [contracts, vec![create_funded_group(wallets)]].concat() };
+    let allocation = Allocation::new([contracts, vec![create_funded_group(wallets)]].concat());
     let genesis = allocation.compute_genesis().unwrap();
     let registry = Registry {
         chains: [LEDGER, ROLLUP].map(|id| ChainSpec { id, genesis: genesis.clone(), ..ChainSpec::default() }).to_vec(),

@@ -215,6 +215,7 @@ impl Database for StateDatabase {
 
     /// revm asks only for the 256 blocks before the current one. A simulation can be several blocks ahead.
     fn block_hash(&mut self, number: u64) -> Result<Hash, Infallible> {
+        let Some(number) = number.checked_sub(self.parent.get_block_number_offset()) else { return Ok(Hash::ZERO) };
         if number >= self.parent.header().number {
             return Ok(self.parent.block_hash());
         }

@@ -99,7 +99,7 @@ impl Machine {
     pub fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
         let gateway = GatewayState::new(parent, registry.clone(), timestamp_ms);
         let block = BlockEnv {
-            number: U256::from(parent.header().number + 1),
+            number: U256::from(parent.header().number + 1) + U256::from(parent.get_block_number_offset()),
             beneficiary: parent.0.context.fee_account,
             timestamp: U256::from(timestamp_ms / 1000),
             gas_limit: BLOCK_GAS_LIMIT,
@@ -204,7 +204,7 @@ impl Machine {
 
     /// Makes a simulation run in the parent's own block, which has `header`.
     pub fn use_parent_block(&mut self, header: &BlockHeader) {
-        self.0.ctx.block.number = U256::from(header.number);
+        self.0.ctx.block.number -= U256::ONE;
         self.0.ctx.block.prevrandao = Some(header.parent_hash);
         self.0.ctx.chain.base_fee = header.base_fee();
     }

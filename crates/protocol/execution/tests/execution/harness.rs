@@ -86,7 +86,7 @@ impl Network {
         let [wallet, other_wallet] = [1, 2].map(|byte| Wallet::from_private_key(Hash::repeat_byte(byte)).unwrap());
         let balances = [NATIVE, TOKEN, OTHER_TOKEN].map(|asset| (asset, INITIAL_BALANCE)).to_vec();
         let allocation =
-            Allocation { groups: vec![AccountGroup::new(vec![wallet.address(), other_wallet.address()], balances)] };
+            Allocation::new(vec![AccountGroup::new(vec![wallet.address(), other_wallet.address()], balances)]);
         let spec = ChainSpec {
             genesis: allocation.compute_genesis().unwrap(),
             fee_account: FEE_ACCOUNT,

@@ -163,7 +163,7 @@ fn proves_balances_and_receipts() {
 fn allocation_is_checked_and_deploys_contracts() {
     let mut network = Network::new();
     let create_group = |byte, balances| AccountGroup::new(vec![Address::repeat_byte(byte)], balances);
-    let get_error = |groups| Allocation { groups }.compute_genesis().unwrap_err();
+    let get_error = |groups| Allocation::new(groups).compute_genesis().unwrap_err();
     assert!(matches!(get_error(vec![create_group(1, vec![]); 2]), AllocationError::DuplicateAddress(_)));
     assert!(matches!(get_error(vec![create_group(1, vec![(TOKEN, 1); 2])]), AllocationError::DuplicateAsset { .. }));
     let overflowing = vec![create_group(1, vec![(TOKEN, Amount::MAX)]), create_group(2, vec![(TOKEN, 1)])];
@@ -171,8 +171,7 @@ fn allocation_is_checked_and_deploys_contracts() {
 
     // The code returns `sload(0)`.
     let (code, storage) = (hex!("5f545f5260205ff3").to_vec().into(), vec![(Hash::ZERO, Hash::with_last_byte(9))]);
-    let allocation =
-        Allocation { groups: vec![AccountGroup { code, storage, ..create_group(0xb0, vec![(TOKEN, 4)]) }] };
+    let allocation = Allocation::new(vec![AccountGroup { code, storage, ..create_group(0xb0, vec![(TOKEN, 4)]) }]);
     assert_eq!(Allocation::decode(&allocation.encode()).unwrap(), allocation);
     let error = ChainState::from_genesis(NETWORK_ID, &network.registry, A, &allocation).unwrap_err();
     assert!(matches!(error, GenesisError::WrongAllocation { .. }));

@@ -54,7 +54,7 @@ pub fn run_configured_cluster(configure: impl FnOnce(&mut Config), test: impl As
     drop(tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init());
     let wallet = Wallet::from_private_key(Hash::repeat_byte(1)).unwrap();
     let allocation =
-        Allocation { groups: vec![AccountGroup::new(vec![wallet.address()], vec![(AssetIndex::NATIVE, 1 << 60)])] };
+        Allocation::new(vec![AccountGroup::new(vec![wallet.address()], vec![(AssetIndex::NATIVE, 1 << 60)])]);
     let mut keys = TestNetwork::new(2);
     keys.genesis.timestamp_ms = START_TIME_MS;
     // Short windows let a test outlast them in a few simulated seconds.

@@ -71,7 +71,7 @@ impl Rollup {
             ..AccountGroup::default()
         };
         let funded = AccountGroup::new(vec![wallet.address()], vec![(AssetIndex::NATIVE, 1 << 100)]);
-        let allocation = Allocation { groups: vec![funded, contract] };
+        let allocation = Allocation::new(vec![funded, contract]);
         let spec = ChainSpec { genesis: allocation.compute_genesis().unwrap(), ..ChainSpec::default() };
         let registry = Registry {
             chains: [ChainId(42_000), CHAIN].map(|id| ChainSpec { id, ..spec.clone() }).to_vec(),
