@@ -77,7 +77,8 @@ const operation = P.mappedTag(u8, {
   cancelMembers: [13, nodeGroup],
   setGovernors: [14, struct({ governors: nodeIds, threshold: u16 })],
   setKeyHolder: [15, struct({ node: hash, member: text })],
-  setHistoryPolicy: [16, historyPolicy],
+  expireAt: [16, struct({ timestampMs: integer })],
+  setHistoryPolicy: [17, historyPolicy],
 });
 
 const registryFields = struct({

@@ -2,6 +2,8 @@
 
 mod damage;
 mod files;
+mod import;
+mod planner;
 mod topology;
 
 use std::path::Path;

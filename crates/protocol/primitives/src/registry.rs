@@ -246,6 +246,10 @@ pub enum RegistryOperation {
         node: NodeId,
         member: String,
     },
+    /// Makes its change invalid in a block with a later timestamp, so that nobody can submit an abandoned one.
+    ExpireAt {
+        timestamp_ms: u64,
+    },
     /// Takes effect at once. The floor never falls, so a longer retention fills up over time.
     SetHistoryPolicy(HistoryPolicy),
 }
