@@ -18,15 +18,15 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<base::GetHeaders>,
         corrupt_method::<base::GetBlocks>,
         corrupt_method::<base::ListSettlementSnapshots>,
-        corrupt_method::<base::GetSettlementSnapshot>,
         corrupt_method::<base::PostSlots>,
         corrupt_method::<base::PostAttestation>,
         corrupt_method::<base::PostEpochVote>,
         corrupt_method::<base::PostLedgerTransactions>,
         corrupt_method::<base::PostDeliveries>,
-        corrupt_method::<base::GetHistoryTable>,
-        corrupt_method::<base::GetInputs>,
-        corrupt_method::<base::GetSettlementState>,
+        corrupt_history::<base::GetHistoryTable>,
+        corrupt_history::<base::GetInputs>,
+        corrupt_history::<base::GetSettlementSnapshot>,
+        corrupt_history::<base::GetSettlementState>,
         corrupt_method::<base::PostHistorySignals>,
         corrupt_method::<log::ConsensusMessage>,
         corrupt_method::<log::BlockMessage>,
@@ -35,8 +35,11 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<rollup::SubscribeChannels>,
         corrupt_method::<rollup::GetChannels>,
         corrupt_method::<rollup::GetDeliveries>,
-        corrupt_method::<snapshot::GetManifest>,
-        corrupt_method::<snapshot::GetSnapshotPart>,
+        corrupt_history::<rollup::GetOlderBlocks>,
+        corrupt_history::<rollup::GetOlderEntries>,
+        corrupt_history::<rollup::GetBlockSummaries>,
+        corrupt_history::<snapshot::GetManifest>,
+        corrupt_history::<snapshot::GetSnapshotPart>,
         corrupt_method::<sequencer::SubmitTransactions>,
         corrupt_method::<sequencer::SubscribeSequencer>,
         corrupt_method::<sequencer::ShareCertificates>,
@@ -51,17 +54,26 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
 }
 
 fn corrupt_method<M: Method>(liar: &Arc<Liar>, network: &Network) {
-    network.intercept_requests::<M>(Direction::Outgoing, create_interceptor(liar.clone()));
-    network.intercept_responses::<M>(Direction::Outgoing, create_interceptor(liar.clone()));
+    network.intercept_requests::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
+    network.intercept_responses::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
 }
 
-fn create_interceptor<T: BorshSerialize + BorshDeserialize>(liar: Arc<Liar>) -> impl Fn(NodeId, T) -> Option<T> {
+fn corrupt_history<M: Method>(liar: &Arc<Liar>, network: &Network) {
+    network.intercept_requests::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
+    network.intercept_responses::<M>(Direction::Outgoing, create_interceptor(liar.clone(), true));
+}
+
+fn create_interceptor<T: BorshSerialize + BorshDeserialize>(
+    liar: Arc<Liar>,
+    is_history: bool,
+) -> impl Fn(NodeId, T) -> Option<T> {
     move |peer, message| {
-        if !liar.is_active(Lie::CorruptMessages) || peer == liar.network.node_id() {
+        let corrupts_all = is_history && liar.is_active(Lie::CorruptHistory);
+        if !(corrupts_all || liar.is_active(Lie::CorruptMessages)) || peer == liar.network.node_id() {
             return Some(message);
         }
         let (mut bytes, mut rng) = (codec::encode(&message), liar.network.runtime().create_rng());
-        let index = rng.random_range(0..=2 * bytes.len());
+        let index = rng.random_range(0..=if corrupts_all { bytes.len() } else { 2 * bytes.len() });
         let Some(byte) = bytes.get_mut(index) else { return Some(message) };
         *byte ^= 1 << rng.random_range(0..8);
         let corrupted = codec::decode(&bytes).inspect(|_| liar.record_effect("corrupted_messages", 1));

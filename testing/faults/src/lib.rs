@@ -44,6 +44,8 @@ pub enum Lie {
     FalseRefund,
     /// A node of any role changes one bit in half of its requests and answers.
     CorruptMessages,
+    /// A rollup node or storage node changes one bit in each answer about snapshots and older history.
+    CorruptHistory,
 }
 
 /// Controls one node's lies. The node is honest until [`Liar::set_lies`] names some.

@@ -163,7 +163,7 @@ mod tests {
         let summaries =
             run_seeds_concurrently([0, 4, 31, 67].into_iter().map(|index| scenario::FIRST_FLOOR_SEED + index));
         let coverage = sum_coverage(summaries.iter());
-        assert!(coverage.get("corrupted_history_responses").is_some_and(|count| *count > 0), "{coverage:?}");
+        assert!(coverage.get("corrupted_messages").is_some_and(|count| *count > 0), "{coverage:?}");
     }
 
     #[test]
