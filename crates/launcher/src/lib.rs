@@ -17,15 +17,19 @@ pub mod files;
 mod genesis;
 mod host;
 mod identity;
+mod import;
 pub mod keys;
 pub mod local;
 pub mod logging;
 pub mod monitoring;
+mod peer_metrics;
 mod pid_file;
+pub mod planner;
 mod process;
 mod restart;
 mod services;
 mod supervisor;
+mod table;
 pub mod topology;
 
 pub use allocation::{
@@ -39,6 +43,7 @@ pub use endpoint::create_endpoint;
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
 pub use host::{HostDirectory, PreparedNode};
+pub use import::OldChain;
 pub use pid_file::PidFile;
 pub use process::{listen_for_termination, run_node, run_node_with};
 pub use services::{NodeSetup, Services};

@@ -22,10 +22,12 @@ pub fn derive_spec(workload: &Workload) -> LocalSpec {
         round_trip_ms: workload.network.rtt_ms.iter().flatten().map(|&rtt_ms| rtt_ms as u32).max().filter(|&ms| ms > 0),
         zone_count: topology.zones,
         validator_count: topology.base_nodes.max(4),
+        storage_count: topology.storage_nodes,
         sequencer_count: topology.sequencers.max(3),
         relayer_count: topology.relayers.max(1),
         operators_per_rollup: topology.operators_per_rollup.max(1),
         verifiers_per_rollup: topology.verifiers_per_rollup.max(3),
+        verifier_threshold: topology.verifier_threshold,
         rollup_loads: workload.rollups.list_shares(),
         dedicated_rollups: topology.dedicated_rollups.iter().copied().map(usize::from).collect(),
         asset_count: workload.assets.count.into(),
@@ -64,7 +66,7 @@ pub fn build_allocation(workload: &Workload, wallets: &Wallets, chain: ChainInde
     });
     let markets = workload.swaps.filter(|_| chain != ChainIndex::LEDGER);
     let swap_contracts = markets.into_iter().flat_map(|markets| markets.build_contracts(wallets.list_addresses(chain)));
-    Allocation { groups: holders.into_iter().map(fund_holders).chain(contracts).chain(swap_contracts).collect() }
+    Allocation::new(holders.into_iter().map(fund_holders).chain(contracts).chain(swap_contracts).collect())
 }
 
 /// Computes the genesis of every chain, and writes its allocation file to `directory`.
