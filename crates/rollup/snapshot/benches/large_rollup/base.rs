@@ -34,8 +34,9 @@ pub struct Base {
     sequencer: Network,
     client: BaseClient,
     view: ViewWatch,
-    /// The last one that was ordered.
-    last_digest: Hash,
+    /// A batch and a base block from the end of the last call of [`Self::order_empty_blocks`].
+    prunable_digest: Hash,
+    prunable_height: Height,
 }
 
 pub async fn wait_until(timeout: Duration, condition: impl Fn() -> bool) -> Result<()> {
@@ -103,7 +104,8 @@ impl Base {
             sequencer,
             client,
             view,
-            last_digest: Hash::ZERO,
+            prunable_digest: Hash::ZERO,
+            prunable_height: 0,
         })
     }
 
@@ -140,7 +142,6 @@ impl Base {
         let expiry_height = head.height + self.keys.genesis.parameters.certificate_lifetime;
         let manifest = Manifest { storage_group: 0, expiry_height, batches: batches.iter().map(describe).collect() };
         let (batch_count, members) = (batches.len() as u16, &self.keys.genesis.registry.storage_groups[0]);
-        self.last_digest = manifest.batches[batches.len() - 1].digest;
         let certificate =
             Arc::new(certify_batches(&self.sequencer, members, &UploadBatches { manifest, batches }).await?);
         for batch_index in 0..batch_count {
@@ -170,10 +171,14 @@ impl Base {
     /// Orders blocks without a valid item, and returns their inputs.
     pub async fn order_empty_blocks(&mut self, count: u64) -> Result<Vec<BlockInput>> {
         let first_number = self.get_input_cursor().number;
-        self.order_batches(
-            (first_number..first_number + count).map(|number| Batch(codec::encode(&number).into())).collect(),
-        )
-        .await?;
+        let mut batches =
+            Vec::from_iter((first_number..first_number + count).map(|number| Batch(codec::encode(&number).into())));
+        // A storage node never deletes its newest segment, so the last batch gets its own.
+        let last_batch = batches.split_off(batches.len() - 1);
+        self.prunable_digest = batches[batches.len() - 1].compute_hash();
+        self.order_batches(batches).await?;
+        self.prunable_height = self.view.get_view().finalized().header.height;
+        self.order_batches(last_batch).await?;
         let (mut reader, mut inputs) =
             (self.client.open_inputs(INDEX, first_number, self.get_input_cursor()).await?, Vec::new());
         while inputs.len() < count as usize {
@@ -219,14 +224,13 @@ impl Base {
         }
     }
 
-    /// Waits until the storage node has deleted the last ordered batch, and its validator the blocks up to `height`. Returns that
-    /// validator's first block.
-    pub async fn wait_for_pruning(&self, height: Height) -> Result<Height> {
+    /// Waits until the storage node and its validator have deleted the last empty blocks. Returns that validator's first block.
+    pub async fn wait_for_pruning(&self) -> Result<Height> {
         let (deadline, member) = (Instant::now() + TIMEOUT, self.keys.genesis.validators[0]);
         loop {
             let first_height = self.sequencer.call(member, &GetBaseStatus, TIMEOUT).await?.earliest_height;
-            if first_height >= height
-                && self.sequencer.call(member, &GetBatches(vec![self.last_digest]), TIMEOUT).await? == [None]
+            if first_height >= self.prunable_height
+                && self.sequencer.call(member, &GetBatches(vec![self.prunable_digest]), TIMEOUT).await? == [None]
             {
                 return Ok(first_height);
             }

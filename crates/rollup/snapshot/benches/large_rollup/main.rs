@@ -112,11 +112,13 @@ async fn main() -> anyhow::Result<()> {
             .await?;
         let (certified_seconds, height) =
             (started_at.elapsed().as_secs_f64(), table.get_snapshots(INDEX).last().map_or(0, |id| id.base_height));
+        tracing::info!(height, "the snapshot is certified");
         source.exports.0.lock().clear();
         block_in_place(|| source.store.retain_changes(Some(number), &[]).and_then(|()| source.states.sweep_files()))?;
 
         let floor_height = base.wait_for_table(|table| table.floor_height >= height).await?.floor_height;
-        let first_height = base.wait_for_pruning(height).await?;
+        tracing::info!(floor_height, "the floor has passed the snapshot");
+        let first_height = base.wait_for_pruning().await?;
         let total_count = round_count * (round + 1).min(snapshot_count) * BLOCK_COUNT;
         let sent_per_key = sent_bytes.swap(0, Relaxed) as f64 / changed_count as f64;
         let stored_per_key =
