@@ -140,6 +140,18 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "{{ $labels.instance }} has found corrupt data on its disk"
+      - alert: InterlanePruningPaused
+        expr: interlane_base_pruning_paused > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot prune, because the floor does not move; see `interlane registry` and the archivers"
+      - alert: InterlaneStorageGap
+        expr: interlane_storage_gap_blocks > 0
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} may lack old batches that a silent peer holds; start that peer before rebuilding it"
       - alert: InterlaneSimdFault
         expr: interlane_simd_faults_total > 0
         labels: { severity: critical }

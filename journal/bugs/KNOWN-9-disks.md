@@ -37,3 +37,11 @@ Both were discarded. By reading, no existing store can take the log's place:
 
 So the validators' log is the only copy that exists, though not the only possible one. They could keep the old range and prune a gap behind it. That needs a replay that crosses the gap, and a new method by which a rebuilt validator copies the range,
 which nodes of `8b6a3d3` lack. A mistake in either loses the rollup, while the bug costs only the disk that a network without retention uses, until governors end the freeze. It was not built.
+
+## Closed by the retention floor
+
+Validators now keep the inputs after each chain's last snapshot in rows of their own, with the headers that those can cite, and prune the log past them. The chain's input hash authenticates them, so a rebuilt
+validator copies them from any peer. Storage nodes move their batches to the newest segment. [The decision](../decisions/retention-floor.md) has the rules. Snapshots have no size limit, and the audit starts at the floor or in an archive.
+
+**Tests.** `the_uncommitted_batches_of_a_frozen_and_of_an_added_rollup_survive_pruning_and_every_rebuild` replaces the expected failure. `uncommitted_inputs_and_their_headers_survive_pruning_and_the_rebuild_of_every_validator`
+checks the exact rows, and the simulator's seeds from 40,000,000 resume such a rollup after every order of rebuilds.

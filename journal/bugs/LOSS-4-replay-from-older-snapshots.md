@@ -58,3 +58,8 @@ Nothing from before the upgrade has an older snapshot. Pruning overtakes the rep
 - `a_pruned_transaction_never_has_an_empty_list_of_messages` timed out once. Its 360 s included sending 48 MB, and a cached search keeps answering for up to about 70 s after the pruning.
   The timeout now starts after the large transactions.
 - `rollups_rebuild_from_the_snapshots_of_every_release` took an earliest block above 1 as the sign of a snapshot, which a replay can remove. It now reads the nodes' logs.
+
+## Closed by the retention floor
+
+A rebuilt validator or storage node copied only what a rebuild of the newest state needed, because nothing told it what the others had promised to keep. The [floor](../decisions/retention-floor.md) is that promise,
+and a node is unready without any snapshot, input or batch above it. The simulator's seeds from 40,000,000 rebuild every validator and all rollup nodes in each order, and compare the restored blocks with the audit's.

@@ -18,3 +18,12 @@ The test below requires that wait when no validator answers for the blocks, so a
 A first version of the test wiped the member, whose own validator then recomputed the pruned blocks, so that repair never stalled.
 
 **Cost.** A stall of the only unpruned validator can make repair pass blocks and return to them.
+
+## Closed by the retention floor
+
+The two cases still cannot be told apart, but readiness no longer needs to. A ready node must hold only what is above the [floor](../decisions/retention-floor.md), and no claim changes that height.
+Blocks below it are fetched in the background, and `interlane_storage_gap_blocks` shows what remains.
+
+**Test.** `a_member_without_retention_becomes_ready_if_one_validator_falsely_claims_pruned_blocks` replaces both tests above. It also requires that the node stays ready.
+
+**Cost.** Below the floor, an operator who rebuilds the holder of a last copy is warned by an alert, and no longer by an unready peer.

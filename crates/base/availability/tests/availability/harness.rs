@@ -1,24 +1,27 @@
 //! Four validators that are also the storage group, and a driver that acts as the sequencer and the verifiers.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use interlane_availability::{Config, Handle, certify_batches, fetch_snapshot_listing};
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_merkle::MountainRange;
-use interlane_network::Network;
+use interlane_network::{Direction, Network};
 use interlane_primitives::{
-    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, Commitment, CommitmentReport, FlowReport, Genesis,
-    Hashable, Height, Manifest, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation, Signed, Slot, SlotEntry,
+    ApprovedChange, Attestation, Batch, BatchInfo, Bytes, ChainId, ChainIndex, Commitment, CommitmentReport,
+    FlowReport, Genesis, Hash, Hashable, Height, HistoryClaim, HistoryPolicy, HistorySignal, Manifest, NodeId, NodeKey,
+    Registry, RegistryChange, RegistryOperation, RulesSchedule, RulesVersion, Signed, Slot, SlotEntry, SnapshotId,
     Usage, codec, hash_flows,
 };
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostSlots};
+use interlane_wire::base::{ChainFilter, PostAttestation, PostChange, PostHistorySignals, PostSlots};
 use interlane_wire::storage::{GetBatches, SnapshotDescriptor, UploadBatches};
 
 pub const CHAIN: ChainId = ChainId(TestNetwork::LEDGER.0 + 1);
 pub const TIMEOUT: Duration = Duration::from_secs(20);
+pub const MAINTENANCE_DELAY: Duration = Duration::from_secs(3);
 
 pub struct Group {
     pub simulation: Simulation,
@@ -27,6 +30,10 @@ pub struct Group {
     pub members: Vec<NodeId>,
     pub config: Config,
     pub base_config: interlane_validator::Config,
+    /// The batches that an earlier release has pruned. No member that starts from now on supplies them.
+    pub pruned_batches: Vec<Batch>,
+    /// The newest endpoint of each member, by index.
+    networks: Mutex<BTreeMap<usize, Network>>,
     verifiers: Vec<Network>,
     base: Option<ViewWatch>,
 }
@@ -45,6 +52,18 @@ impl Group {
     ) -> Self {
         let alter = |genesis: &mut Genesis| genesis.parameters.certificate_lifetime = certificate_lifetime;
         Self::start_with_genesis(simulation, retention_ms, alter).await
+    }
+
+    /// Like [`Self::start`], on a network with the shortest retention. The validators keep everything.
+    pub async fn start_with_floor(simulation: Simulation, retention_ms: Option<u64>) -> Self {
+        let policy = HistoryPolicy { retention_ms: Some(1), snapshot_interval_ms: 1, ..HistoryPolicy::default() };
+        Self::start_with_genesis(simulation, retention_ms, |genesis| genesis.registry.rules.history = policy).await
+    }
+
+    /// Like [`Self::start`], on a network that an earlier release may have pruned.
+    pub async fn start_before_activation(simulation: Simulation, retention_ms: Option<u64>) -> Self {
+        let rules = RulesSchedule::from_genesis_version(RulesVersion::V3);
+        Self::start_with_genesis(simulation, retention_ms, |genesis| genesis.registry.rules = rules).await
     }
 
     /// Like [`Self::start`], with the genesis after `alter`.
@@ -67,6 +86,8 @@ impl Group {
             keys,
             config: Config { retention_ms, segment_size_bytes: 1, ..Config::default() },
             base_config: Default::default(),
+            pruned_batches: Vec::new(),
+            networks: Mutex::default(),
             verifiers: Vec::new(),
             base: None,
         };
@@ -90,6 +111,13 @@ impl Group {
         let (runtime, genesis) =
             (self.simulation.start_process(&format!("base-{index}")), Arc::new(self.keys.genesis.clone()));
         let network = Network::from_genesis(&runtime, &genesis, Some(self.keys.validators[index].clone()));
+        if let pruned @ [_, ..] = &self.pruned_batches[..] {
+            let pruned = pruned.to_vec();
+            network.intercept_responses::<GetBatches>(Direction::Outgoing, move |_, batches| {
+                Some(batches.into_iter().map(|batch| batch.filter(|batch| !pruned.contains(batch))).collect())
+            });
+        }
+        self.networks.lock().unwrap().insert(index, network.clone());
         prepare(&network);
         network.listen(&format!("base-{index}:1")).unwrap();
         interlane_validator::start(&network, genesis.clone(), self.base_config.clone()).await.unwrap();
@@ -99,6 +127,34 @@ impl Group {
     pub async fn restart_member(&self, index: usize) {
         let handle = self.start_member(index).await;
         self.simulation.wait_until(TIMEOUT, || handle.get_readiness().is_ok()).await;
+    }
+
+    /// Restarts a member, and waits until it lacks nothing but the invented snapshots of [`Self::certify_snapshot`].
+    pub async fn restore_batches(&self, index: usize) {
+        let handle = self.start_member(index).await;
+        self.simulation.wait_until(TIMEOUT, || has_all_batches(&handle)).await;
+    }
+
+    /// Records an invented snapshot of block `block_number` of [`CHAIN`] at the next snapshot height, and returns that height.
+    pub async fn certify_snapshot(&self, block_number: u64) -> Height {
+        let base = self.base.as_ref().unwrap();
+        let base_height = (base.get_view().head().header.height + 5).next_multiple_of(256);
+        let height =
+            base.wait_until(|view| view.finalized().header.height >= base_height).await.finalized().header.height;
+        let snapshot = SnapshotId { chain: ChainIndex(1), base_height, block_number, manifest_hash: Hash::ZERO };
+        for network in self.networks.lock().unwrap().values() {
+            let signal =
+                network.key().sign(self.keys.id(), HistorySignal { claim: HistoryClaim::Snapshot(snapshot), height });
+            network.broadcast(&self.keys.genesis.validators, &PostHistorySignals(vec![signal]));
+        }
+        base_height
+    }
+
+    /// Waits until the floor has reached `height`, and members have had time to prune.
+    pub async fn wait_for_floor(&self, height: Height) {
+        let get_floor_height = || self.base.as_ref().unwrap().get_view().finalized().header.get_floor_height();
+        self.simulation.wait_until(3 * TIMEOUT, || get_floor_height() >= height).await;
+        self.simulation.sleep(MAINTENANCE_DELAY).await;
     }
 
     pub fn get_finalized_registry(&self) -> Arc<Registry> {
@@ -218,6 +274,11 @@ pub async fn list_snapshots(network: &Network, members: &[NodeId], chain: ChainI
         .into_iter()
         .map(|listed| listed.descriptor)
         .collect()
+}
+
+/// Returns whether `member` is ready, or lacks only a certified snapshot, which is the last condition of its readiness.
+pub fn has_all_batches(member: &Handle) -> bool {
+    member.get_readiness().err().is_none_or(|reason| reason.contains("lacks the snapshot"))
 }
 
 pub fn create_batch(seed: u8) -> Batch {

@@ -6,3 +6,4 @@ mod harness;
 mod legacy_snapshots;
 mod membership;
 mod rebuilds;
+mod retention;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::time::Duration;
 
 use interlane_availability::certify_batches;
 use interlane_network::{Direction, Network};
@@ -10,11 +9,9 @@ use interlane_primitives::RegistryOperation;
 use interlane_runtime::WriteBatch;
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::base::{GetBaseStatus, GetBlocks, SubscribeBase};
-use interlane_wire::storage::{GetBatches, ListPruningNodes};
+use interlane_wire::storage::GetBatches;
 
-use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, list_snapshots};
-
-const MAINTENANCE_DELAY: Duration = Duration::from_secs(3);
+use crate::harness::{CHAIN, Group, MAINTENANCE_DELAY, TIMEOUT, create_batch, has_all_batches, list_snapshots};
 
 #[test]
 fn an_unordered_batch_survives_the_rebuild_of_each_member_in_turn() {
@@ -74,19 +71,21 @@ fn a_member_without_retention_waits_for_the_only_peer_with_old_batches() {
 #[test]
 fn a_member_without_retention_skips_only_the_batches_that_every_peer_has_pruned() {
     Simulation::run(3, |simulation| async move {
-        // With its margin, this retention keeps batches for 20 s.
-        let mut group = Group::start(simulation.clone(), Some(10_000)).await;
+        let mut group = Group::start_with_floor(simulation.clone(), Some(0)).await;
         group.order_batch(&create_batch(0)).await;
-        simulation.sleep(TIMEOUT).await;
-        let height = group.order_batch(&create_batch(1)).await;
-        for key in &group.keys.verifiers {
-            group.store_legacy_snapshot(key, height, 2).await;
-        }
-        simulation.sleep(MAINTENANCE_DELAY).await;
-        assert!(!group.has_batch(0, &create_batch(0)).await);
+        let first_height = group.certify_snapshot(1).await;
+        group.order_batch(&create_batch(1)).await;
+        group.order_batch(&create_batch(2)).await;
+        let second_height = group.certify_snapshot(3).await;
+        group.wait_for_floor(first_height).await;
+        // This member then has the only copy of the second batch, which falls below the floor too.
+        group.config.retention_ms = Some(3_600_000);
+        group.restore_batches(0).await;
+        group.wait_for_floor(second_height).await;
+        assert!(!group.has_batch(0, &create_batch(0)).await && !group.has_batch(1, &create_batch(1)).await);
         simulation.wipe_disk("base-3");
         group.config.retention_ms = None;
-        group.restart_member(3).await;
+        group.restore_batches(3).await;
         assert!(group.has_batch(3, &create_batch(1)).await);
     });
 }
@@ -140,7 +139,7 @@ fn a_member_fetches_what_its_index_lists_beyond_the_end_of_a_segment() {
 fn a_rebuilt_member_skips_pruned_blocks_that_precede_the_first_input_after_a_snapshot() {
     for retention_ms in [Some(0), None] {
         Simulation::run(6, |simulation| async move {
-            let group = Group::start(simulation.clone(), retention_ms).await;
+            let group = Group::start_before_activation(simulation.clone(), retention_ms).await;
             simulation.sleep(MAINTENANCE_DELAY).await;
             let earliest_height = group.order_batch(&create_batch(0)).await - 20;
             simulation.wipe_disk("base-3");
@@ -165,8 +164,9 @@ fn a_rebuilt_member_skips_pruned_blocks_that_precede_the_first_input_after_a_sna
 #[test]
 fn a_rebuilt_member_holds_the_snapshots_of_the_former_verifiers_of_a_frozen_rollup() {
     Simulation::run(7, |simulation| async move {
-        let group = Group::start(simulation.clone(), Some(0)).await;
+        let mut group = Group::start_before_activation(simulation.clone(), Some(0)).await;
         group.order_batch(&create_batch(0)).await;
+        group.pruned_batches.push(create_batch(0));
         simulation.sleep(MAINTENANCE_DELAY).await;
         let height = group.order_batch(&create_batch(1)).await;
         for key in &group.keys.verifiers {
@@ -190,21 +190,26 @@ fn a_rebuilt_member_holds_the_snapshots_of_the_former_verifiers_of_a_frozen_roll
 
 #[test]
 fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches() {
-    for (peer_retention_ms, has_pruned_blocks) in [(Some(0), false), (Some(0), true), (None, false), (None, true)] {
+    assert_passes_silent_peer(None);
+}
+
+#[test]
+fn a_member_without_retention_passes_a_silent_peer_that_has_pruned() {
+    assert_passes_silent_peer(Some(0));
+}
+
+fn assert_passes_silent_peer(peer_retention_ms: Option<u64>) {
+    for has_pruned_blocks in [false, true] {
         Simulation::run(8, |simulation| async move {
-            let mut group = Group::start(simulation.clone(), Some(0)).await;
+            let mut group = Group::start_with_floor(simulation.clone(), Some(0)).await;
             group.config.retention_ms = peer_retention_ms;
             group.restart_member(0).await;
-            simulation.sleep(TIMEOUT).await;
+            simulation.sleep(MAINTENANCE_DELAY).await;
             simulation.wipe_disk("base-3");
             group.order_batch(&create_batch(0)).await;
-            simulation.sleep(MAINTENANCE_DELAY).await;
-            let height = group.order_batch(&create_batch(1)).await;
-            for key in &group.keys.verifiers {
-                group.store_legacy_snapshot(key, height, 2).await;
-            }
-            simulation.sleep(MAINTENANCE_DELAY).await;
-            group.order_batch(&create_batch(2)).await;
+            let height = group.certify_snapshot(1).await;
+            group.order_batch(&create_batch(1)).await;
+            group.wait_for_floor(height).await;
 
             let is_silent = Arc::new(AtomicBool::new(true));
             let (peer, flag) = (group.members[0], is_silent.clone());
@@ -213,9 +218,6 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
                 let (drops_batches, drops_status, flag) = (is_dropped.clone(), is_dropped.clone(), is_silent.clone());
                 network.intercept_responses::<GetBatches>(Direction::Incoming, move |member, batches| {
                     (!drops_batches(member)).then_some(batches)
-                });
-                network.intercept_responses::<ListPruningNodes>(Direction::Incoming, move |member, nodes| {
-                    (member != peer).then_some(nodes)
                 });
                 if has_pruned_blocks {
                     network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
@@ -230,146 +232,80 @@ fn a_member_without_retention_passes_a_silent_peer_and_returns_for_its_batches()
             };
             group.config.retention_ms = None;
             // The second start reads the gap from the disk.
-            let mut member = None;
             for _ in 0..2 {
-                let started = group.start_prepared_member(3, prepare).await;
+                let member = group.start_prepared_member(3, prepare).await;
                 simulation.sleep(2 * TIMEOUT).await;
-                assert!(group.has_batch(3, &create_batch(2)).await && !group.has_batch(3, &create_batch(0)).await);
-                assert_eq!(started.get_readiness().is_ok(), peer_retention_ms.is_some());
-                member = Some(started);
+                assert!(group.has_batch(3, &create_batch(1)).await && !group.has_batch(3, &create_batch(0)).await);
+                assert!(has_all_batches(&member), "{:?}", member.get_readiness());
             }
             is_silent.store(false, Relaxed);
             simulation.sleep(TIMEOUT).await;
-            member.unwrap().get_readiness().unwrap();
             assert_eq!(group.has_batch(3, &create_batch(0)).await, peer_retention_ms.is_none());
         });
     }
 }
 
-/// Starts a group in which every validator has pruned its first blocks.
-async fn start_pruned_group(simulation: &Simulation) -> Group {
-    let mut group = Group::start(simulation.clone(), None).await;
-    group.base_config.retention_ms = Some(0);
-    for index in 0..4 {
-        group.restart_member(index).await;
-        simulation.sleep(MAINTENANCE_DELAY).await;
-    }
-    for &member in &group.members {
-        let fetch_status = async || group.sequencer.call(member, &GetBaseStatus, TIMEOUT).await.unwrap();
-        while fetch_status().await.earliest_height == 0 {
-            assert!(fetch_status().await.head.height < 10_000, "{member} has pruned nothing");
-            simulation.sleep(MAINTENANCE_DELAY).await;
-        }
-    }
-    group
-}
-
-/// Makes the next start of member 3 remove its retention, which resets its progress and leaves its validator pruned.
-async fn prepare_retention_removal(simulation: &Simulation, group: &mut Group) {
-    group.config.retention_ms = Some(3_600_000);
-    group.start_member(3).await;
-    simulation.sleep(MAINTENANCE_DELAY).await;
-    group.config.retention_ms = None;
-}
-
 #[test]
-fn a_member_without_retention_passes_the_blocks_that_only_one_validator_falsely_claims() {
-    Simulation::run(8, |simulation| async move {
-        let mut group = start_pruned_group(&simulation).await;
-
-        // A validator that does not admit its pruning may hold the last copy of the blocks.
-        for admits_pruning in [false, true] {
-            prepare_retention_removal(&simulation, &mut group).await;
+fn a_member_without_retention_becomes_ready_if_one_validator_falsely_claims_pruned_blocks() {
+    for admits_pruning in [false, true] {
+        Simulation::run(8, |simulation| async move {
+            let mut group = Group::start_with_floor(simulation.clone(), None).await;
+            group.base_config.retention_ms = Some(0);
+            for index in 0..4 {
+                group.restart_member(index).await;
+                simulation.sleep(MAINTENANCE_DELAY).await;
+            }
+            group.wait_for_floor(256).await;
+            // The removal of a retention resets the member's progress, and leaves its validator pruned.
+            group.config.retention_ms = Some(3_600_000);
+            group.restart_member(3).await;
+            group.config.retention_ms = None;
             let faulty = group.members[1];
             let start = group.start_prepared_member(3, |network| {
                 network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
+                    assert!(status.earliest_height > 0, "{member} has pruned nothing");
                     status.earliest_height = if member == faulty { 0 } else { status.earliest_height };
                     Some(status)
                 });
-                network.intercept_requests::<GetBlocks>(Direction::Outgoing, move |_, request| {
-                    admits_pruning.then_some(request)
+                network.intercept_requests::<GetBlocks>(Direction::Outgoing, move |member, request| {
+                    (admits_pruning || member != faulty).then_some(request)
+                });
+                network.intercept_requests::<SubscribeBase>(Direction::Outgoing, move |member, request| {
+                    (admits_pruning || member != faulty).then_some(request)
                 });
             });
             let member = start.await;
-            let has_passed_blocks = || match member.get_readiness() {
-                Ok(()) => admits_pruning,
-                Err(reason) => !admits_pruning && reason.contains(&format!("node {faulty} may hold")),
-            };
-            simulation.wait_until(TIMEOUT, has_passed_blocks).await;
-        }
-    });
-}
-
-// Expected to fail: STUCK-87 in the README's known issues.
-#[test]
-#[should_panic(expected = "STUCK-87")]
-fn a_member_without_retention_becomes_ready_if_one_validator_never_answers_for_its_claimed_blocks() {
-    Simulation::run(8, |simulation| async move {
-        let mut group = start_pruned_group(&simulation).await;
-        prepare_retention_removal(&simulation, &mut group).await;
-        let faulty = group.members[1];
-        let start = group.start_prepared_member(3, |network| {
-            network.intercept_responses::<GetBaseStatus>(Direction::Incoming, move |member, mut status| {
-                status.earliest_height = if member == faulty { 0 } else { status.earliest_height };
-                Some(status)
-            });
-            network.intercept_requests::<GetBlocks>(Direction::Outgoing, move |member, request| {
-                (member != faulty).then_some(request)
-            });
+            simulation.wait_until(TIMEOUT, || member.get_readiness().is_ok()).await;
+            for _ in 0..100 {
+                simulation.sleep(TIMEOUT / 50).await;
+                member.get_readiness().unwrap();
+            }
         });
-        let member = start.await;
-        simulation.sleep(6 * TIMEOUT).await;
-        if let Err(reason) = member.get_readiness() {
-            assert!(reason.contains(&format!("node {faulty} may hold")), "{reason}");
-            panic!("STUCK-87: {reason}");
-        }
-    });
+    }
 }
 
 #[test]
 fn a_member_that_becomes_an_archive_fetches_the_batches_that_its_progress_has_passed() {
     Simulation::run(9, |simulation| async move {
-        let mut group = Group::start(simulation.clone(), None).await;
+        let mut group = Group::start_with_floor(simulation.clone(), None).await;
         group.config.retention_ms = Some(0);
         group.restart_member(3).await;
         group.order_batch(&create_batch(0)).await;
-        simulation.sleep(MAINTENANCE_DELAY).await;
-        let height = group.order_batch(&create_batch(1)).await;
-        for key in &group.keys.verifiers {
-            group.store_legacy_snapshot(key, height, 2).await;
-        }
-        simulation.sleep(MAINTENANCE_DELAY).await;
+        let height = group.certify_snapshot(1).await;
+        group.order_batch(&create_batch(1)).await;
+        group.wait_for_floor(height).await;
         assert!(!group.has_batch(3, &create_batch(0)).await);
         group.config.retention_ms = None;
-        group.restart_member(3).await;
+        group.restore_batches(3).await;
         assert!(group.has_batch(3, &create_batch(0)).await);
     });
 }
 
 #[test]
-fn a_member_learns_from_its_group_that_a_silent_peer_no_longer_prunes() {
-    Simulation::run(10, |simulation| async move {
-        let mut group = Group::start(simulation.clone(), Some(0)).await;
-        simulation.sleep(TIMEOUT).await;
-        simulation.kill_process("base-3");
-        group.config.retention_ms = None;
-        group.restart_member(0).await;
-        simulation.sleep(TIMEOUT).await;
-        simulation.kill_process("base-0");
-        group.start_member(3).await;
-        simulation.sleep(MAINTENANCE_DELAY).await;
-        let nodes = group.sequencer.call(group.members[3], &ListPruningNodes, TIMEOUT).await.unwrap();
-        assert!(nodes.contains(&group.members[1]) && !nodes.contains(&group.members[0]));
-    });
-}
-
-#[test]
-fn an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_pruned_batches() {
-    for (was_stopped, has_pruned) in [(false, false), (true, false), (false, true)] {
+fn an_upgraded_member_returns_for_the_blocks_that_only_a_silent_validator_has() {
+    for was_stopped in [false, true] {
         Simulation::run(11, |simulation| async move {
-            let mut group = Group::start(simulation.clone(), None).await;
-            group.config.retention_ms = has_pruned.then_some(0);
-            group.restart_member(3).await;
+            let group = Group::start_before_activation(simulation.clone(), None).await;
             simulation.sleep(MAINTENANCE_DELAY).await;
             if was_stopped {
                 simulation.kill_process("base-3");
@@ -377,9 +313,6 @@ fn an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_prun
             group.order_batch(&create_batch(0)).await;
             simulation.sleep(MAINTENANCE_DELAY).await;
             let height = group.order_batch(&create_batch(1)).await;
-            for key in &group.keys.verifiers {
-                group.store_legacy_snapshot(key, height, 2).await;
-            }
             simulation.sleep(TIMEOUT).await;
             {
                 // These keys are absent from a store of 8b6a3d3.
@@ -403,15 +336,13 @@ fn an_upgraded_member_waits_for_a_silent_validator_only_if_it_has_missed_or_prun
                     Some(request)
                 });
             };
-            group.config.retention_ms = None;
-            let (is_complete, mut member) = (!was_stopped && !has_pruned, None);
+            let mut member = None;
             // The second start reads the gap from the disk.
             for _ in 0..2 {
                 let started = group.start_prepared_member(3, prepare).await;
                 simulation.sleep(2 * TIMEOUT).await;
-                assert_eq!(group.has_batch(3, &create_batch(0)).await, is_complete);
-                let readiness = started.get_readiness();
-                assert_eq!(readiness.is_ok(), is_complete, "{readiness:?}");
+                assert_eq!(group.has_batch(3, &create_batch(0)).await, !was_stopped);
+                started.get_readiness().unwrap();
                 member = Some(started);
             }
             is_silent.store(false, Relaxed);

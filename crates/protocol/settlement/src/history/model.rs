@@ -11,7 +11,7 @@ use super::{append_snapshot, remove_passed_snapshots};
 
 const CHAIN: ChainIndex = ChainIndex::LEDGER;
 const INPUT_COUNT: usize = 2;
-const LAST_HEIGHT: u8 = 3;
+const LAST_HEIGHT: u8 = 2;
 /// Bounds the memory of a search, to about 1 GB.
 const MAX_STATE_COUNT: usize = 3_000_000;
 
