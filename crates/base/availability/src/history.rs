@@ -11,7 +11,7 @@ use interlane_wire::base::{MAX_HISTORY_SIGNALS, MAX_SIGNALLED_SNAPSHOTS, PostHis
 use tracing::debug;
 
 use crate::node::StorageNode;
-use crate::repair::POLL_INTERVAL;
+use crate::repair::{POLL_INTERVAL, RETRY_DELAY};
 
 const TABLE_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Pause between two signals for one snapshot. It is far below the default lifetime of a signal.
@@ -30,6 +30,7 @@ pub(crate) async fn follow_history(node: Arc<StorageNode>) {
     let base = loop {
         match node.base.get() {
             Some(base) => break base,
+            None if node.groups.lock().is_empty() => node.runtime().sleep(RETRY_DELAY).await,
             None => node.runtime().sleep(POLL_INTERVAL).await,
         }
     };

@@ -94,8 +94,13 @@ async fn repair_groups(node: &Arc<StorageNode>, stall_count: &mut usize) -> Resu
         let height = comparison.position.height;
         let blocks = comparison.read_blocks(|event| record_ordered_batches(node, event)).await?;
         let position = comparison.restore_blocks(&blocks, &mut silent_members).await?;
+        let floor_height = node.get_history().map_or(0, |history| history.table.floor_height);
         {
             let mut progress = node.progress.lock();
+            // The floor has overtaken the comparison, which then passes batches that only a new pass of the pins requires.
+            if height < floor_height && progress.pins.is_none_or(|pins| pins.floor_height < floor_height) {
+                (progress.pins, progress.is_pinning) = (None, false);
+            }
             if progress.position.height != height {
                 return Err(RepairError::ProgressReset);
             }
