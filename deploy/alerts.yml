@@ -145,3 +145,44 @@ groups:
         labels: { severity: critical }
         annotations:
           summary: "The SIMD signature arithmetic of {{ $labels.instance }} is faulty; restart it with INTERLANE_DISABLE_SIMD=1"
+
+  - name: interlane-history
+    rules:
+      - alert: InterlaneAuditViolation
+        expr: interlane_audit_violated > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} has found a broken promise; /ready names it"
+      - alert: InterlaneAuditBehind
+        expr: time() - interlane_audit_block_time_seconds > 300
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has not audited the last five minutes"
+      - alert: InterlaneArchiveBehind
+        expr: interlane_archive_lag_seconds > 600
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: "The archive of {{ $labels.instance }} lacks the last ten minutes; /ready gives the reason"
+      - alert: InterlaneArchiveDamaged
+        expr: interlane_archive_damaged > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.instance }} cannot repair its archive; /ready names the object"
+      # The window of a day spans the steps in which nodes prune.
+      - alert: InterlaneDiskFillsInDays
+        expr: predict_linear(interlane_disk_available_bytes[1d], 3 * 86400) < 0 and interlane_disk_available_bytes offset 1h
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} will be full within three days"
+      - alert: InterlaneDiskAlmostFull
+        expr: >-
+          interlane_disk_available_bytes < 0.05 * interlane_disk_size_bytes
+          or predict_linear(interlane_disk_available_bytes[1h], 6 * 3600) < 0
+        for: 10m
+        labels: { severity: critical }
+        annotations:
+          summary: "{{ $labels.directory }} on {{ $labels.instance }} is almost full, or will be within six hours"

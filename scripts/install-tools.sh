@@ -11,6 +11,8 @@ scripts/install-packages.sh 'build-essential:cc --version' 'perl:perl -MFindBin 
   'curl:curl --version' 'jq:jq --version' 'xz-utils:xz --version' 'prometheus:promtool --version' \
   'iproute2:ip -Version' 'shellcheck:shellcheck --version'
 cargo nextest show-config version || cargo install --locked cargo-nextest@0.9.143
+# The S3-compatible server of the archive's tests. It compiles much faster without optimization.
+s3s-fs --version || cargo install --locked --debug --features binary s3s-fs@0.14.1
 
 cd sdk/typescript
 [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --ignore-scripts --engine-strict

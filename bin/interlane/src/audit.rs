@@ -2,17 +2,21 @@
 
 use std::io::IsTerminal;
 use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 
-use anyhow::Context;
-use interlane_audit::{AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
+use anyhow::{Context, anyhow};
+use interlane_archive::Location;
+use interlane_audit::{AuditConfig, AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
 use interlane_client::text::escape_text;
-use interlane_launcher::{HostDirectory, create_allocation_loader};
-use interlane_rpc_types::NetworkFile;
-use interlane_runtime::Runtime;
+use interlane_launcher::{HostDirectory, ProcessSettings, create_allocation_loader, logging, monitoring};
+use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
 use serde_json::json;
 
 use crate::network_path::NetworkPath;
 use crate::output::print_json;
+
+/// The audit's files in `--data-dir`. They have their own directory, so that a node's files are never taken for them.
+const DATA_DIRECTORY: &str = "audit-data";
 
 #[derive(clap::Args, Default)]
 pub struct Args {
@@ -21,8 +25,26 @@ pub struct Args {
     /// The directory of the genesis allocation files [default: allocations, beside the network file]
     #[arg(long = "allocation-dir", value_name = "DIR")]
     allocation_directory: Option<PathBuf>,
-    /// Also fail if any sent message has not reached its final outcome
+    /// Read the history from this archive: a directory, or s3://BUCKET/PREFIX. Repeat it for several
+    #[arg(long = "archive", value_name = "LOCATION", value_parser = Location::parse_argument)]
+    archives: Vec<Location>,
+    /// Read only the archive, up to its end, and ask no node
+    #[arg(long, requires = "archives")]
+    offline: bool,
+    /// Keep the audit's state here. The same directory resumes it [default: a temporary directory]
+    #[arg(long, value_name = "DIR")]
+    data_dir: Option<PathBuf>,
+    /// Memory for the chains' states [default: a quarter of the machine's]
+    #[arg(long, value_name = "BYTES")]
+    state_memory_bytes: Option<usize>,
+    /// Continue with every newly finalized block, until a violation or a signal
     #[arg(long)]
+    follow: bool,
+    /// Serve /metrics and /ready here. After a violation the audit then keeps running, to report it
+    #[arg(long, value_name = "HOST:PORT", requires = "follow")]
+    metrics_address: Option<String>,
+    /// Also fail if any sent message has not reached its final outcome
+    #[arg(long, conflicts_with = "follow")]
     require_resolved: bool,
     /// Print the result as JSON
     #[arg(long)]
@@ -37,17 +59,62 @@ impl Args {
 }
 
 pub async fn run(args: Args) -> anyhow::Result<()> {
+    let temporary_directory;
+    let directory = match &args.data_dir {
+        Some(directory) => directory.join(DATA_DIRECTORY),
+        None => {
+            temporary_directory = tempfile::Builder::new().prefix("interlane-audit-").tempdir();
+            temporary_directory.as_ref().map_err(|error| anyhow!("{error}; set --data-dir"))?.path().into()
+        }
+    };
+    let runtime = Runtime::new(RuntimeConfig { data_directory: directory.clone(), key_directory: directory.clone() })?;
+    let termination = interlane_launcher::listen_for_termination()?;
+    tokio::select! {
+        result = run_audit(&args, &runtime) => result,
+        () = termination => if args.follow { Ok(()) } else { Err(anyhow!("the audit was interrupted")) },
+        request = runtime.wait_for_exit_request() => Err(match request {
+            ExitRequest::Error(message) => anyhow!(message),
+            ExitRequest::Restart => anyhow!("cannot read the states in {}; check the disk", directory.display()),
+        }),
+    }
+}
+
+async fn run_audit(args: &Args, runtime: &Runtime) -> anyhow::Result<()> {
     let file = args.network.read_file()?;
-    let allocation_directory = match args.allocation_directory {
+    let allocation_directory = match args.allocation_directory.clone() {
         Some(directory) => directory,
         None => HostDirectory::new(&args.network.path.canonicalize()?.with_file_name(""))?.get_allocation_directory(),
     };
-    match audit_network(&file, allocation_directory, args.require_resolved).await {
+    let network = interlane_launcher::create_endpoint(runtime, &file, None);
+    let violation_text = Arc::new(OnceLock::<String>::new());
+    if args.follow || !args.archives.is_empty() {
+        logging::initialize_logging(&ProcessSettings::default())?;
+    }
+    if let Some(address) = &args.metrics_address {
+        let violation_text = violation_text.clone();
+        let get_readiness = move || violation_text.get().cloned().map_or(Ok(()), Err);
+        monitoring::start_server(address, network.clone(), None, get_readiness, String::new).await?;
+    }
+    let config = AuditConfig {
+        archives: args.archives.clone(),
+        is_offline: args.offline,
+        state_memory_bytes: Some(args.state_memory_bytes.unwrap_or(*interlane_rollup::DEFAULT_STATE_MEMORY_BYTES)),
+    };
+    let audit = async {
+        let auditor =
+            Auditor::open(&network, &file.genesis, create_allocation_loader(allocation_directory), config).await?;
+        if args.follow { Err(auditor.follow_network().await) } else { audit_once(auditor, args).await }
+    };
+    match audit.await {
         Ok(report) if args.json => print_json(&json!({ "status": "passed", "report": report }))?,
         Ok(report) => print_report(&report),
         Err(AuditError::Violation(violation)) => {
             if args.json {
                 print_json(&json!({ "status": "failed", "violation": violation }))?;
+            }
+            if args.metrics_address.is_some() {
+                tracing::error!("{}", escape_text(violation_text.get_or_init(|| violation.to_string())));
+                std::future::pending::<()>().await;
             }
             return Err(violation.into());
         }
@@ -56,13 +123,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-async fn audit_network(
-    file: &NetworkFile,
-    allocation_directory: PathBuf,
-    require_resolved: bool,
-) -> Result<AuditReport, AuditError> {
-    let network = interlane_launcher::create_endpoint(&Runtime::without_storage(), file, None);
-    let auditor = Auditor::new(&network, &file.genesis, create_allocation_loader(allocation_directory)).await?;
+async fn audit_once(auditor: Auditor, args: &Args) -> Result<AuditReport, AuditError> {
     let (target_height, is_interactive) = (auditor.fetch_finalized_height().await?, std::io::stderr().is_terminal());
     let show_progress = |text: &str| {
         if is_interactive {
@@ -74,8 +135,11 @@ async fn audit_network(
     };
     let result = auditor.advance_to(target_height, observe).await;
     show_progress("");
-    let auditor = result?;
-    if require_resolved {
+    let mut auditor = result?;
+    if args.data_dir.is_some() {
+        auditor.store_progress().await?;
+    }
+    if args.require_resolved {
         auditor.replayer().checker().check_resolved()?;
     }
     Ok(auditor.replayer().compute_report()?)

@@ -53,6 +53,7 @@ pub struct Settings {
     pub rpc: interlane_rpc_server::Config,
     pub relayer: interlane_relayer::Config,
     pub replica: interlane_replica::Config,
+    pub archive: interlane_archive::Config,
 }
 
 /// Overrides of [`interlane_rollup::Config`], whose defaults depend on the genesis.
@@ -154,7 +155,7 @@ impl NodeConfig {
             "unsupported configuration version: expected {CONFIG_VERSION}, actual {version}"
         );
         require!(
-            listen.peer.is_some() || matches!(role, Role::Relayer | Role::Replica),
+            listen.peer.is_some() || matches!(role, Role::Relayer | Role::Replica | Role::Archiver),
             "a {role} node needs listen.peer"
         );
         require!(listen.rpc.is_none() || has_chains(*role), "a {role} node serves no JSON-RPC; remove listen.rpc");

@@ -97,7 +97,8 @@ impl HostDirectory {
                 data_directory: self.0.join("data").join(name),
                 allocation_directory: self.get_allocation_directory(),
                 listen: ListenConfig {
-                    peer: (role != Role::Relayer).then(|| node.format_address(interface, Port::Peer)),
+                    peer: (!matches!(role, Role::Relayer | Role::Archiver))
+                        .then(|| node.format_address(interface, Port::Peer)),
                     rpc: has_chains(role).then(|| node.format_address(interface, Port::Rpc)),
                     metrics: Some(metrics_address.clone()),
                 },

@@ -1,10 +1,6 @@
 //! The HTTP endpoints `/metrics` and `/ready`.
 
-use std::{
-    collections::VecDeque,
-    sync::{Arc, OnceLock},
-    time::Duration,
-};
+use std::{collections::VecDeque, path::PathBuf, time::Duration};
 
 use axum::{Json, Router, body::Body, http::StatusCode, routing::get};
 use hyper_util::{
@@ -18,7 +14,7 @@ use metrics_exporter_prometheus::PrometheusBuilder;
 use serde::{Deserialize, Serialize};
 use tokio::task::JoinHandle;
 
-use crate::{NodeError, Services, logging, peer_metrics::PeerMetrics};
+use crate::{NodeError, disk, logging};
 
 /// Upper bounds of the histogram buckets, in seconds.
 const DURATION_BUCKETS: [f64; 24] = [
@@ -40,12 +36,14 @@ struct Readiness {
     not_ready_reason: Option<String>,
 }
 
-/// Starts to record metrics and to serve both endpoints. The node is not ready until `services` is set.
-pub(crate) async fn start_server(
+/// Starts to record metrics and to serve both endpoints. The metrics include the free space of the data directory and of
+/// `other_directory`, and end with the result of `render_further_metrics`.
+pub async fn start_server(
     address: &str,
     network: Network,
-    services: Arc<OnceLock<Services>>,
-    peer_metrics: Arc<PeerMetrics>,
+    other_directory: Option<PathBuf>,
+    get_readiness: impl Fn() -> Result<(), String> + Clone + Send + Sync + 'static,
+    render_further_metrics: impl Fn() -> String + Clone + Send + Sync + 'static,
 ) -> Result<(), NodeError> {
     let component = format!("the metrics server on {address}");
     let listener = tokio::net::TcpListener::bind(address).await.map_err(NodeError::for_component(&component))?;
@@ -55,17 +53,20 @@ pub(crate) async fn start_server(
         builder.and_then(PrometheusBuilder::install_recorder).map_err(NodeError::for_component(&component))?;
     metrics::gauge!("interlane_node_start_time_seconds").set(crate::get_unix_time_ms() as f64 / 1000.0);
 
+    for directory in network.runtime().get_data_path().map(PathBuf::from).into_iter().chain(other_directory) {
+        network.runtime().spawn(disk::record_space(network.runtime().clone(), directory));
+    }
+
     let node_id = network.node_id();
     let get_reason = move || {
-        let describe_start = || network.runtime().disk_health().check_reports().and(Err("the node is starting".into()));
-        let reason = services.get().map_or_else(describe_start, Services::get_readiness).err()?;
+        let reason = get_readiness().err()?;
         Some(network.describe_dial_failures().into_iter().fold(reason, |reason, cause| format!("{reason}; {cause}")))
     };
     let (upkeep_recorder, get_metrics_reason) = (recorder.clone(), get_reason.clone());
     let render_metrics = async move || {
         metrics::gauge!("interlane_node_ready").set(u8::from(get_metrics_reason().is_none()));
         metrics::counter!("interlane_node_dropped_log_lines_total").absolute(logging::count_dropped_lines());
-        recorder.render() + &peer_metrics.handle_scrape()
+        recorder.render() + &render_further_metrics()
     };
     let report_readiness = async move || {
         let not_ready_reason = get_reason();

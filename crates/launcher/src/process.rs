@@ -135,7 +135,7 @@ fn count_threads(config: &NodeConfig) -> (usize, usize) {
     let (io_limit, compute_limit) = match config.role {
         Role::Operator | Role::Replica => (4, 16),
         Role::Verifier => (2, 16),
-        Role::Base | Role::Storage | Role::Sequencer => (2, 4),
+        Role::Base | Role::Storage | Role::Sequencer | Role::Archiver => (2, 4),
         Role::Relayer => (1, 2),
     };
     let settings = &config.settings.process;
@@ -167,7 +167,16 @@ async fn start_node(
         std::future::ready(Ok(probed_services.get().is_some_and(|services| services.get_readiness().is_ok())))
     });
     if let Some(address) = &listen.metrics {
-        monitoring::start_server(address, network.clone(), started_services.clone(), peer_metrics.clone()).await?;
+        let (services, health) = (started_services.clone(), runtime.disk_health().clone());
+        let get_readiness = move || match services.get() {
+            Some(services) => Services::get_readiness(services),
+            None => health.check_reports().and(Err("the node is starting".into())),
+        };
+        let archive_directory = settings.archive.location.as_ref().filter(|_| role == Role::Archiver);
+        let archive_directory = archive_directory.and_then(|location| location.get_directory()).cloned();
+        let peer_metrics = peer_metrics.clone();
+        let render_peers = move || peer_metrics.handle_scrape();
+        monitoring::start_server(address, network.clone(), archive_directory, get_readiness, render_peers).await?;
     }
     if let Some(address) = &listen.peer {
         network.listen(address).map_err(NodeError::for_component(&name))?;

@@ -31,6 +31,7 @@ pub struct Services {
     /// On a validator, it runs the ledger.
     pub rollup: Option<RollupHandle>,
     pub relayer: Option<interlane_relayer::Handle>,
+    pub archiver: Option<interlane_archive::Handle>,
     is_verifier: bool,
     disk_health: DiskHealth,
 }
@@ -85,6 +86,10 @@ impl Services {
         if let (Some(validator), Some(rollup)) = (&services.validator, services.rollup.clone()) {
             validator.start_readiness_signals(move || check_chains_ready(&rollup, false).is_ok());
         }
+        if role == Role::Archiver {
+            let archiver = interlane_archive::start(&network, &genesis, settings.archive);
+            services.archiver = Some(archiver.map_err(NodeError::for_component("the archiver"))?);
+        }
         if role == Role::Relayer {
             let relayer = interlane_relayer::start(&network, genesis, settings.relayer);
             services.relayer = Some(relayer.map_err(NodeError::for_component("the relayer"))?);
@@ -103,6 +108,7 @@ impl Services {
             self.sequencer.as_ref().map(|handle| handle.get_readiness()),
             self.rollup.as_ref().map(|handle| check_chains_ready(handle, self.is_verifier)),
             self.relayer.as_ref().map(|handle| handle.get_readiness()),
+            self.archiver.as_ref().map(|handle| handle.get_readiness()),
         ];
         results.into_iter().flatten().chain([scan_result]).collect()
     }

@@ -4,6 +4,7 @@
 
 #![cfg_attr(feature = "libfuzzer", no_main)]
 
+mod archive;
 mod decoders;
 mod proofs;
 mod transitions;
@@ -16,7 +17,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 9] = [
+const TARGETS: [Target; 12] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -26,6 +27,9 @@ const TARGETS: [Target; 9] = [
     transitions::BASE_BLOCKS,
     transitions::GATEWAY_CALLS,
     transitions::CHECKPOINTS,
+    archive::SEGMENTS,
+    archive::BASE_FRAMES,
+    archive::MANIFESTS_AND_LOCATIONS,
 ];
 
 #[cfg(feature = "libfuzzer")]

@@ -1,5 +1,6 @@
 //! Operates networks of real processes through the command line.
 
+mod archive;
 mod damage;
 mod deployment;
 mod devnet;

@@ -9,12 +9,12 @@ use interlane_rpc_types::Role;
 use crate::program::{Daemon, Workspace, wait_until};
 use crate::rules::prepare_network;
 
-async fn fetch_metric(metrics_url: &str, name: &str) -> Result<f64, String> {
+pub async fn fetch_metric(metrics_url: &str, name: &str) -> Result<f64, String> {
     let parse_value = |line: &str| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok();
     fetch_metrics(metrics_url).await?.lines().find_map(parse_value).ok_or_else(|| format!("{name} is missing"))
 }
 
-async fn wait_until_above(metrics_url: &str, name: &str, minimum: f64) -> f64 {
+pub async fn wait_until_above(metrics_url: &str, name: &str, minimum: f64) -> f64 {
     wait_until(async || {
         let value = fetch_metric(metrics_url, name).await?;
         if value > minimum { Ok(value) } else { Err(format!("{name} is {value}")) }

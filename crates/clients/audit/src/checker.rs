@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{ChainId, Height, Message, NetworkId, Registry, Return, ReturnReason};
 
 use crate::balances::BalanceCheck;
@@ -13,6 +14,7 @@ use crate::supply::SupplyChecker;
 use crate::{AuditedHeight, BlockEffects, ChannelEvent, MessageCounts, Violation};
 
 /// Checks P1 to P5, one finalized height after another.
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct PromiseChecker {
     network_id: NetworkId,
     height: Height,
@@ -22,14 +24,14 @@ pub struct PromiseChecker {
     pub(crate) excluded_chains: BTreeSet<ChainId>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, derive_more::Display)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, derive_more::Display)]
 #[display("from {source} to {destination}")]
 struct ChannelId {
     source: ChainId,
     destination: ChainId,
 }
 
-#[derive(Default)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 struct ChannelModel {
     consumed_count: u64,
     /// Sent and not consumed, each with the base height that committed it.

@@ -1,8 +1,9 @@
 //! Violations, and the reasons why an audit cannot reach a verdict.
 
+use interlane_archive::{ArchiveError, LocationError, SourceError};
 use interlane_execution::GenesisError;
-use interlane_follower::{FeedError, FetchError};
-use interlane_primitives::{ChainId, Hash, Height};
+use interlane_primitives::{ChainId, Hash, Height, NetworkId};
+use interlane_rollup_state::StorageError;
 use interlane_settlement::ConfigurationError;
 use serde::Serialize;
 
@@ -58,13 +59,31 @@ pub enum AuditError {
     #[error(transparent)]
     Genesis(#[from] GenesisError),
     #[error(transparent)]
-    Fetch(#[from] FetchError),
-    #[error("cannot read the whole log: {0}")]
-    Feed(#[from] FeedError),
-    #[error("no validator has sent a block for {timeout_s} s, at finalized height {height}")]
-    FeedTimeout { height: Height, timeout_s: u64 },
+    Source(#[from] SourceError),
     #[error(transparent)]
-    Storage(#[from] interlane_availability::FetchError),
+    Archive(#[from] ArchiveError),
+    #[error(transparent)]
+    Location(#[from] LocationError),
+    #[error("{source_error}, and {archive_error}")]
+    AllSources { source_error: Box<SourceError>, archive_error: Box<ArchiveError> },
+    #[error("the archive's block at height {height} does not extend the audited log")]
+    ForeignBlock { height: Height },
+    #[error("cannot use the audit's stored state: {0}")]
+    Storage(StorageError),
+    #[error("the stored audit belongs to another network: expected {expected}, actual {actual}")]
+    WrongNetwork { expected: NetworkId, actual: NetworkId },
     #[error("the log page lacks batch {digest}")]
     MissingBatch { digest: Hash },
+}
+
+impl From<StorageError> for AuditError {
+    fn from(error: StorageError) -> Self {
+        Self::Storage(error)
+    }
+}
+
+impl From<std::io::Error> for AuditError {
+    fn from(error: std::io::Error) -> Self {
+        Self::Storage(error.into())
+    }
 }

@@ -1,5 +1,6 @@
 //! The summary of an audit that found no violation.
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::Height;
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
@@ -19,7 +20,7 @@ pub struct AuditReport {
 }
 
 /// Sent messages by their status. The other fields add up to `sent`.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct MessageCounts {
     pub sent: u64,
@@ -34,7 +35,7 @@ pub struct MessageCounts {
 
 /// The terms of P5 for one asset: `rollup_balances + escrow = deposits - withdrawals`.
 #[serde_as]
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct AssetSupply {
     pub symbol: String,

@@ -1,133 +1,133 @@
-//! Fetches the finalized log and its batches in pages of bounded size.
+//! Reads the log from an archive for as long as that has it, and then from the network.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
-use std::time::Duration;
+use std::collections::VecDeque;
 
-use interlane_follower::{BaseBlock, BaseClient, BaseFeed, FinalizedState, VerificationError};
+use interlane_archive::{ArchiveError, ArchiveReader, BaseState, LogPage, LogSource, SegmentStream, list_batches};
+use interlane_follower::BaseClient;
 use interlane_network::Network;
-use interlane_primitives::{Batch, Block, Genesis, Hash, Hashable, Height, NodeId};
-use interlane_wire::base::{ChainFilter, GetBlocks};
+use interlane_primitives::{Hashable, Height};
 
-use crate::replay::list_digests;
-use crate::{AuditError, FinalizedBlock, LogPage};
+use crate::AuditError;
 
-const MAX_PAGE_BLOCKS: usize = 128;
 /// A page ends with the block whose input passes this size.
-const MAX_PAGE_INPUT_BYTES: u64 = 8 * 1024 * 1024;
-/// How long, beyond a few block times, the base layer may give no answer.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
-const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_PAGE_BYTES: u64 = 8 << 20;
 
-pub(crate) struct LogSource {
+pub(crate) struct HistorySource {
     network: Network,
     client: BaseClient,
-    feed: BaseFeed,
-    /// Finalized blocks after `paged_height`.
-    finalized: VecDeque<Arc<BaseBlock>>,
-    paged_height: Height,
-    timeout: Duration,
-    /// Fetched after a failure, because the storage nodes of an old block may have been replaced.
-    latest: Option<FinalizedState>,
+    archive: Option<ArchiveReader>,
+    is_offline: bool,
+    /// The end of the last page.
+    state: BaseState,
+    /// At most one of the two is present.
+    live_source: Option<LogSource>,
+    segments: Option<SegmentStream>,
+    /// What remains of the last segment.
+    archived_pages: VecDeque<LogPage>,
 }
 
-impl LogSource {
-    pub fn new(network: &Network, genesis: &Genesis) -> Result<Self, AuditError> {
-        let client = BaseClient::new(network, genesis)?;
-        let feed = client.follow(client.light_client().get_genesis_state(&ChainFilter::All), ChainFilter::All, true);
-        let timeout = FETCH_TIMEOUT + 4 * genesis.parameters.block_time();
-        Ok(Self {
-            network: network.clone(),
-            client,
-            feed,
-            finalized: VecDeque::new(),
-            paged_height: 0,
-            timeout,
-            latest: None,
+impl HistorySource {
+    /// Continues after `state`. If it `is_offline`, it reads only `archive`.
+    pub fn new(
+        network: &Network,
+        client: &BaseClient,
+        archive: Option<ArchiveReader>,
+        is_offline: bool,
+        state: BaseState,
+    ) -> Self {
+        let (network, client, archived_pages) = (network.clone(), client.clone(), VecDeque::new());
+        Self { network, client, archive, is_offline, state, live_source: None, segments: None, archived_pages }
+    }
+
+    /// Returns the next blocks up to `target_height`. The page is empty once that height has been returned. After an
+    /// error the call may be repeated.
+    pub async fn fetch_page(&mut self, target_height: Height) -> Result<LogPage, AuditError> {
+        if self.state.height() >= target_height {
+            return Ok(LogPage::default());
+        }
+        let page = match self.fetch_from_current_source(target_height).await {
+            Some(page) => page,
+            None => self.fetch_from_any_source(target_height).await?,
+        };
+        if page.blocks[0].base.header.parent_hash != self.state.header.compute_hash() {
+            (self.segments, self.archived_pages) = Default::default();
+            return Err(AuditError::ForeignBlock { height: self.state.height() + 1 });
+        }
+        page.blocks.iter().for_each(|block| self.state.apply_block(&block.base));
+        Ok(page)
+    }
+
+    /// The network can prune what an audit that has fallen behind needs next, so any failure returns to the archive.
+    async fn fetch_from_current_source(&mut self, target_height: Height) -> Option<LogPage> {
+        self.archive.as_ref()?;
+        let page = self.live_source.as_mut()?.fetch_page(target_height, MAX_PAGE_BYTES).await.ok();
+        self.live_source.take_if(|_| page.is_none());
+        page
+    }
+
+    async fn fetch_from_any_source(&mut self, target_height: Height) -> Result<LogPage, AuditError> {
+        let archive_error = match self.archive.clone() {
+            Some(archive) => match self.read_archived_page(&archive, target_height).await {
+                Err(error) if !self.is_offline => Some(error),
+                result => return Ok(result?),
+            },
+            None => None,
+        };
+        if let Some(error) = archive_error.as_ref().filter(|error| !matches!(error, ArchiveError::Missing { .. })) {
+            tracing::warn!(%error, "reading from the network instead of the archive");
+        }
+        self.segments = None;
+        let source =
+            self.live_source.get_or_insert_with(|| LogSource::new(&self.network, &self.client, self.state.clone()));
+        source.fetch_page(target_height, MAX_PAGE_BYTES).await.map_err(|error| match archive_error {
+            Some(archive_error) => {
+                AuditError::AllSources { source_error: error.into(), archive_error: archive_error.into() }
+            }
+            None => error.into(),
         })
     }
 
-    pub fn fetch_finalized_height(&self) -> impl Future<Output = Result<Height, AuditError>> + use<> {
-        let (client, no_chains) = (self.client.clone(), ChainFilter::Only(Default::default()));
-        async move { Ok(client.fetch_confirmed_state(&no_chains).await?.header.block().height) }
-    }
-
-    /// Returns the next blocks up to `target_height`. The page is empty once that height has been returned.
-    pub async fn fetch_page(&mut self, target_height: Height) -> Result<LogPage, AuditError> {
-        let (mut bases, mut input_bytes) = (Vec::new(), 0);
-        while self.paged_height < target_height && bases.len() < MAX_PAGE_BLOCKS && input_bytes < MAX_PAGE_INPUT_BYTES {
-            let base = self.receive_finalized_block().await?;
-            let inputs = base.chains.iter().flat_map(|update| &update.inputs);
-            input_bytes += inputs.map(|input| input.content.compute_charge().bytes).sum::<u64>();
-            self.paged_height = base.header.height;
-            bases.push(base);
+    async fn read_archived_page(
+        &mut self,
+        archive: &ArchiveReader,
+        target_height: Height,
+    ) -> Result<LogPage, ArchiveError> {
+        if self.archived_pages.is_empty() {
+            let segments = match &mut self.segments {
+                Some(segments) => segments,
+                None => {
+                    // They hold the handovers.
+                    archive.read_manifests().await;
+                    self.segments.insert(archive.find_segments(self.state.height() + 1).await?)
+                }
+            };
+            let mut page = segments.read_next().await?.page;
+            page.blocks.retain(|block| block.base.header.height > self.state.height());
+            self.archived_pages = split_page(page);
         }
-        let runtime = self.network.runtime();
-        let deadline = runtime.now() + self.timeout;
-        loop {
-            let batches = fetch_batches(&self.network, &bases, self.latest.as_ref());
-            match futures::try_join!(fetch_bodies(&self.client, &bases), batches) {
-                Ok((blocks, batches)) => return Ok(LogPage { blocks, batches: batches.into_iter().collect() }),
-                Err(error) if runtime.now() >= deadline => return Err(error),
-                Err(_) => runtime.sleep(RETRY_DELAY).await,
-            }
-            if let Ok(latest) = self.client.fetch_latest_state(&ChainFilter::Only(Default::default())).await {
-                self.latest = Some(latest);
-            }
+        let mut page = self.archived_pages.pop_front().expect("the segment has a block after the last page");
+        let blocks =
+            page.blocks.split_off(page.blocks.partition_point(|block| block.base.header.height <= target_height));
+        if !blocks.is_empty() {
+            self.archived_pages.push_front(LogPage { blocks, batches: page.batches.clone() });
         }
-    }
-
-    async fn receive_finalized_block(&mut self) -> Result<Arc<BaseBlock>, AuditError> {
-        loop {
-            if let Some(base) = self.finalized.pop_front() {
-                return Ok(base);
-            }
-            let timeout_error =
-                AuditError::FeedTimeout { height: self.paged_height, timeout_s: self.timeout.as_secs() };
-            let event = self.network.runtime().timeout(self.timeout, self.feed.next()).await.or(Err(timeout_error))?;
-            self.finalized.extend(event?.finalized);
-        }
+        Ok(page)
     }
 }
 
-async fn fetch_bodies(client: &BaseClient, bases: &[Arc<BaseBlock>]) -> Result<Vec<FinalizedBlock>, AuditError> {
-    let mut blocks = Vec::new();
-    while let remaining @ [first, ..] = &bases[blocks.len()..] {
-        let request = GetBlocks { start_height: first.header.height, count: remaining.len() as u32 };
-        let verify_bodies = |answer: Vec<Block>| {
-            let pairs =
-                remaining.iter().cloned().zip(answer).map(|(base, block)| FinalizedBlock { base, body: block.body });
-            let verified: Vec<_> =
-                pairs.take_while(|block| block.body.compute_hash() == block.base.header.body_hash).collect();
-            if verified.is_empty() {
-                Err(VerificationError::BrokenLink { height: request.start_height })
-            } else {
-                Ok(verified)
-            }
-        };
-        blocks.extend(client.fetch(&request, verify_bodies).await?);
-    }
-    Ok(blocks)
-}
-
-async fn fetch_batches(
-    network: &Network,
-    bases: &[Arc<BaseBlock>],
-    latest: Option<&FinalizedState>,
-) -> Result<Vec<(Hash, Batch)>, AuditError> {
-    let mut digests_by_group = BTreeMap::<&[NodeId], Vec<Hash>>::new();
-    for base in bases {
-        let later = latest.filter(|latest| latest.header.block().height > base.header.height);
-        let registry = later.map_or(&base.registry, |latest| &latest.registry);
-        for update in &base.chains {
-            let group_index = base.registry.chains[usize::from(update.chain.proof.index.0)].storage_group;
-            let digests = digests_by_group.entry(&registry.storage_groups[usize::from(group_index)]).or_default();
-            digests.extend(update.inputs.iter().flat_map(list_digests));
+fn split_page(page: LogPage) -> VecDeque<LogPage> {
+    let (mut pages, mut byte_count) = (VecDeque::<LogPage>::new(), MAX_PAGE_BYTES);
+    for block in page.blocks {
+        if byte_count >= MAX_PAGE_BYTES {
+            pages.push_back(LogPage::default());
+            byte_count = 0;
         }
+        let part = pages.back_mut().expect("the first block starts a page");
+        for info in block.base.chains.iter().flat_map(|update| &update.inputs).flat_map(list_batches) {
+            part.batches.extend(page.batches.get(&info.digest).map(|batch| (info.digest, batch.clone())));
+            byte_count += info.usage.bytes;
+        }
+        part.blocks.push(block);
     }
-    let fetches = digests_by_group
-        .iter()
-        .map(|(members, digests)| interlane_availability::fetch_batches(network, members, digests));
-    let batches = futures::future::try_join_all(fetches).await?;
-    Ok(digests_by_group.into_values().flatten().zip(batches.into_iter().flatten()).collect())
+    pages
 }

@@ -4,11 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, Height, Registry};
 
 use crate::error::ensure_promise;
 use crate::{AssetSupply, BlockEffects, ChannelEvent, Violation};
 
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct SupplyChecker {
     ledger: ChainId,
     assets: BTreeMap<AssetIndex, AssetSupply>,

@@ -6,6 +6,8 @@
 
 mod monitor;
 mod rebuild;
+mod space;
 
 pub(crate) use monitor::start_monitor;
 pub(crate) use rebuild::{RebuildStage, prepare_data_directory};
+pub(crate) use space::record_space;

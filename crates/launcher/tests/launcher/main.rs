@@ -1,5 +1,6 @@
 //! Topologies, genesis assembly the files of a node, and damage to its data.
 
+mod archive;
 mod damage;
 mod files;
 mod import;

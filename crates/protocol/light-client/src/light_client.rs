@@ -20,6 +20,11 @@ pub struct FinalizedHeader {
 }
 
 impl FinalizedHeader {
+    /// Wraps a header that the caller has proved finalized by other means, such as a chain of parent hashes.
+    pub fn from_authenticated(header: Header) -> Self {
+        Self { block: header.compute_ref(), header }
+    }
+
     /// Returns the header.
     pub fn header(&self) -> &Header {
         &self.header

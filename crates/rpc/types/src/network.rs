@@ -125,6 +125,8 @@ pub enum Role {
     Relayer,
     /// A read replica, which is in no topology or registry.
     Replica,
+    /// Exports the finalized history to an archive.
+    Archiver,
 }
 
 /// A devnet process.

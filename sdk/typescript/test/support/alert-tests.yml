@@ -51,3 +51,31 @@ tests:
         exp_alerts:
           - exp_labels: { severity: critical, instance: later }
             exp_annotations: { summary: later cannot write to its disk }
+  - interval: 5m
+    input_series:
+      # It loses 2 of 400 in each sample, and is full after 17 hours. The other is full after a week.
+      - series: interlane_disk_available_bytes{instance="a", directory="/fast"}
+        values: 400-2x30
+      - series: interlane_disk_available_bytes{instance="a", directory="/slow"}
+        values: 4000-2x30
+    alert_rule_test:
+      - eval_time: 2h
+        alertname: InterlaneDiskFillsInDays
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: a, directory: /fast }
+            exp_annotations: { summary: /fast on a will be full within three days }
+      - eval_time: 2h
+        alertname: InterlaneDiskAlmostFull
+        exp_alerts: []
+  - interval: 1m
+    input_series:
+      - series: interlane_audit_block_time_seconds{instance="stopped"}
+        values: 0+0x15
+      - series: interlane_audit_block_time_seconds{instance="current"}
+        values: 0+60x15
+    alert_rule_test:
+      - eval_time: 12m
+        alertname: InterlaneAuditBehind
+        exp_alerts:
+          - exp_labels: { severity: warning, instance: stopped }
+            exp_annotations: { summary: stopped has not audited the last five minutes }

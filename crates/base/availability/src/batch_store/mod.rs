@@ -5,6 +5,7 @@
 //! with history.
 
 mod pruning;
+mod record;
 mod recovery;
 #[cfg(test)]
 mod tests;
@@ -13,17 +14,19 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Batch, ChainId, Hash, Hashable, Height, NodeId, codec};
+use interlane_primitives::{Batch, ChainId, Hash, Height, NodeId, codec};
 use interlane_runtime::{Keyspace, RecordLocation, SegmentLog, Store, WriteBatch};
 use interlane_wire::storage::{BatchList, ListedBatch};
 use parking_lot::Mutex;
 use tracing::warn;
 
 use self::pruning::PruningCursor;
+pub(crate) use self::record::BatchRecord;
+use self::record::{RecordHeader, decode_header, encode_records};
 use crate::corruption::count_corrupt_read;
 use crate::retention::Progress;
 
-/// Version of every record, value and descriptor file that this crate stores.
+/// Version of every value and descriptor file that this crate stores. The records of batches have their own.
 const FORMAT_VERSION: u8 = 1;
 const LOCATION_PREFIX: &[u8] = b"l";
 const SUMMARY_PREFIX: &[u8] = b"s";
@@ -58,15 +61,6 @@ const MAX_LISTED_BYTES: usize = 16 << 20;
 
 /// Stands for the chain of a batch whose record was corrupt. No chain has this id.
 pub(crate) const UNKNOWN_CHAIN: ChainId = ChainId(0);
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct BatchRecord {
-    pub chain: ChainId,
-    pub digest: Hash,
-    /// The highest base height at which this copy can have been ordered.
-    pub last_height: Height,
-    pub batch: Batch,
-}
 
 /// What decides whether a full segment can be deleted.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -131,13 +125,16 @@ impl BatchStore {
 
     /// Stores `records` durably. There must be only one caller at a time.
     pub fn append_records(&self, records: &[BatchRecord]) -> io::Result<()> {
-        let locations = self.log.append_all(&records.iter().map(encode_stored).collect::<Vec<_>>())?;
+        let locations = self.log.append_all(&encode_records(records)?)?;
         self.log.sync()?;
-        locations.into_iter().zip(records).for_each(|(location, record)| self.index_record(location, record));
+        locations
+            .into_iter()
+            .zip(records)
+            .for_each(|(location, record)| self.index_record(location, record.to_header()));
         Ok(())
     }
 
-    fn index_record(&self, location: RecordLocation, record: &BatchRecord) {
+    fn index_record(&self, location: RecordLocation, record: RecordHeader) {
         *self.tail.lock() = Some(location);
         let mut recent = self.recent.lock();
         let index = recent.entry(location.segment).or_default();
@@ -163,7 +160,7 @@ impl BatchStore {
     /// Returns the batch with `digest`. A corrupt copy counts as absent, and causes a call of `report_corruption`.
     pub fn read_batch(&self, digest: Hash, report_corruption: impl FnOnce()) -> io::Result<Option<Batch>> {
         let Some(location) = self.find_location(digest)? else { return Ok(None) };
-        match self.log.read(location).and_then(|payload| decode_stored::<BatchRecord>(&payload)) {
+        match self.log.read(location).and_then(|payload| BatchRecord::decode(&payload)) {
             Ok(record) if record.digest == digest => return Ok(Some(record.batch)),
             // The segment has just been pruned.
             Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -198,8 +195,8 @@ impl BatchStore {
                 }
                 byte_count += payload.len();
                 if position >= cursor
-                    && let Some(BatchRecord { chain, digest, last_height, .. }) =
-                        decode_record(&payload, has_corrupt_records)?
+                    && let Some(RecordHeader { chain, digest, last_height }) =
+                        decode_header(&payload, has_corrupt_records)?
                     && last_height >= min_height
                 {
                     batches.push(ListedBatch { chain, digest, last_height });
@@ -343,14 +340,6 @@ impl BatchStore {
         let mut writes = WriteBatch::new();
         writes.insert(&self.keyspace, key, encode_stored(value));
         self.store.commit(writes)
-    }
-}
-
-/// In a segment that `has_corrupt_records`, `payload` can be part of a batch instead of a record. The result is then `None`.
-fn decode_record(payload: &[u8], has_corrupt_records: bool) -> io::Result<Option<BatchRecord>> {
-    match decode_stored::<BatchRecord>(payload) {
-        record if has_corrupt_records => Ok(record.ok().filter(|record| record.batch.compute_hash() == record.digest)),
-        record => record.map(Some),
     }
 }
 

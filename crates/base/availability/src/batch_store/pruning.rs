@@ -6,8 +6,8 @@ use interlane_primitives::Height;
 use tracing::warn;
 
 use super::{
-    BatchRecord, BatchStore, COMMIT_ENTRY_COUNT, HeightPosition, SegmentSummary, create_location_key,
-    create_unindexed_key, decode_stored,
+    BatchStore, COMMIT_ENTRY_COUNT, HeightPosition, RecordHeader, SegmentSummary, create_location_key,
+    create_unindexed_key,
 };
 
 /// Summaries that one step of pruning reads.
@@ -45,7 +45,7 @@ impl BatchStore {
         // A corrupt segment must not stop all pruning. Its index entries stay, and lead to no record.
         let records = self.log.read_segment(segment).inspect_err(|error| warn!(%error, "pruning a corrupt segment"));
         for (_, payload) in records.unwrap_or_default() {
-            writes.remove(&self.keyspace, create_location_key(decode_stored::<BatchRecord>(&payload)?.digest, segment));
+            writes.remove(&self.keyspace, create_location_key(RecordHeader::decode(&payload)?.digest, segment));
             if writes.len() >= COMMIT_ENTRY_COUNT {
                 self.store.commit(std::mem::take(&mut writes))?;
             }

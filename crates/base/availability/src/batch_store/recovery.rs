@@ -7,7 +7,7 @@ use interlane_runtime::{RecordLocation, Runtime, SegmentLog, WriteBatch};
 
 use super::{
     BatchStore, COMMIT_ENTRY_COUNT, IS_INDEXED_KEY, LOCATION_PREFIX, TAIL_KEY, UNINDEXED_PREFIX, create_height_key,
-    create_length_key, create_location_key, create_summary_key, create_unindexed_key, decode_record, decode_stored,
+    create_length_key, create_location_key, create_summary_key, create_unindexed_key, decode_header, decode_stored,
 };
 
 impl BatchStore {
@@ -111,8 +111,8 @@ impl BatchStore {
             self.reset_progress()?;
         }
         for (location, payload) in records {
-            if let Some(record) = decode_record(&payload, has_corrupt_records)? {
-                self.index_record(location, &record);
+            if let Some(record) = decode_header(&payload, has_corrupt_records)? {
+                self.index_record(location, record);
             }
         }
         // A segment without records gets a summary too, and is then pruned.

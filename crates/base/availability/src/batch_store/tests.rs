@@ -1,5 +1,7 @@
 //! The index of a store with many segments.
 
+use interlane_primitives::Hashable;
+use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_runtime::simulation::{DiskUsage, FileDamage, Simulation};
 
 use super::pruning::PRUNING_STEP_SEGMENTS;
@@ -95,5 +97,26 @@ fn a_batch_in_a_lost_old_segment_is_reported_as_corrupt() {
         assert_eq!(batches.read_batch(digest, || is_reported = true).unwrap(), None);
         assert!(is_reported);
         assert_eq!(batches.list_digests(5).unwrap(), [digest]);
+    });
+}
+
+#[test]
+fn uncompressed_records_of_an_earlier_release_are_read_listed_and_pruned_beside_compressed_ones() {
+    Simulation::run(1, async |simulation| {
+        let create_large_record = |height: Height| {
+            let batch = Batch(vec![height as u8; MAX_BATCH_BYTES].into());
+            BatchRecord { digest: batch.compute_hash(), batch, ..create_record(height) }
+        };
+        let ([old, new], batches) = ([0, 1].map(create_large_record), open_store(&simulation));
+        batches.log.append(&codec::encode_versioned(1, &(old.chain, old.digest, old.last_height, &old.batch))).unwrap();
+        batches.append_records(std::slice::from_ref(&new)).unwrap();
+        assert!(batches.tail.lock().unwrap().length < 1024);
+        let batches = open_store(&simulation);
+        for record in [&old, &new] {
+            assert_eq!(batches.read_batch(record.digest, || panic!("corrupt")).unwrap().as_ref(), Some(&record.batch));
+        }
+        assert_eq!(batches.list_batches(0, 0).unwrap().batches.len(), 2);
+        batches.remove_segment(0).unwrap();
+        assert_eq!(batches.read_batch(old.digest, || panic!("corrupt")).unwrap(), None);
     });
 }

@@ -1,0 +1,69 @@
+//! Audits that resume, and that read an archive.
+
+use std::time::Duration;
+
+use interlane_audit::{AuditConfig, AuditError};
+
+use super::cluster::{Cluster, run_cluster};
+use super::store::{StoreFault, get_segment_path};
+
+const AUDITOR: &str = "auditor";
+
+fn create_config(cluster: &Cluster) -> AuditConfig {
+    let archives = vec![cluster.store.to_location()];
+    AuditConfig { archives, state_memory_bytes: Some(1 << 20), ..AuditConfig::default() }
+}
+
+#[test]
+fn an_audit_that_loses_power_resumes_to_the_report_of_an_uninterrupted_one() {
+    run_cluster(
+        |_, _| {},
+        async |mut cluster| {
+            cluster.start_archiver().await;
+            cluster.run_payments(20).await;
+            let (last_height, mut open_count) = (cluster.wait_for_export().await, 0);
+            let mut stored_height = 0;
+            // Each stop falls between other steps of the payments, and some follow an unfinished checkpoint.
+            for (index, height) in (37..last_height).step_by(37).chain([last_height]).enumerate() {
+                let auditor = cluster.open_auditor(AUDITOR, create_config(&cluster)).await.unwrap();
+                assert!(auditor.replayer().height() >= stored_height);
+                open_count += auditor.replayer().checker().count_messages().open;
+                cluster.simulation.sleep(Duration::from_secs(index as u64 % 2 * 3)).await;
+                let mut auditor = auditor.advance_to(height, drop).await.unwrap();
+                if index % 2 == 0 || height == last_height {
+                    auditor.store_progress().await.unwrap();
+                    stored_height = height;
+                }
+                cluster.simulation.cut_power(AUDITOR);
+            }
+            assert!(open_count > 0, "no checkpoint held an open message");
+            let auditor = cluster.open_auditor(AUDITOR, create_config(&cluster)).await.unwrap();
+            let expected = cluster.audit_archive(&cluster.store, last_height).await.unwrap();
+            assert_eq!(auditor.replayer().compute_report().unwrap(), expected);
+            assert_eq!(expected.messages.executed, cluster.payment_count);
+
+            cluster.keys.genesis.timestamp_ms += 1;
+            let result = cluster.open_auditor(AUDITOR, create_config(&cluster)).await;
+            assert!(matches!(result, Err(AuditError::WrongNetwork { .. })));
+        },
+    );
+}
+
+#[test]
+fn an_audit_takes_from_the_network_what_the_archive_lacks() {
+    run_cluster(
+        |_, _| {},
+        async |mut cluster| {
+            cluster.settings.archive.scan_interval_ms = u32::MAX.into();
+            cluster.start_archiver().await;
+            cluster.run_payments(15).await;
+            cluster.store.write_object(&get_segment_path(129), vec![1; 100]).await;
+            for (host, fault) in [("first", None), ("second", Some(StoreFault::Outage))] {
+                *cluster.store.fault.lock() = fault;
+                let auditor = cluster.open_auditor(host, create_config(&cluster)).await.unwrap();
+                let auditor = auditor.advance_to(cluster.get_finalized_height(), drop).await.unwrap();
+                assert_eq!(auditor.replayer().compute_report().unwrap().messages.executed, cluster.payment_count);
+            }
+        },
+    );
+}

@@ -1,0 +1,6 @@
+//! Archivers and audits of a whole simulated network.
+
+mod audit;
+mod cluster;
+mod export;
+mod store;
