@@ -26,6 +26,9 @@ The registry of a round comes from one random validator, with a proof, and the p
 `member-health.test.ts` pauses a validator, a storage node, a verifier and a sequencer of two members. It scrapes a third member's node of each of the six roles, evaluates `deploy/alerts.yml` on those series with `promtool`,
 and reads the explorer in a browser.
 
+In one run with a real Prometheus that scraped three nodes every 5 s, a verifier and a validator were paused. After 71 s, of which 60 are the rules' `for`, exactly six alerts fired: the two nodes, the validators, and the verifiers of the three rollups.
+The CPU of a round was not measured.
+
 ## What remains
 
 A node that lies about its readiness is not found, nor one that is ready but slow; `interlane_log_slow_leader_skips_total` covers slow validators. Relayers have no listener.
