@@ -12,8 +12,8 @@ use crate::{Transaction, UnrecoveredTransaction};
 
 /// Items of one parallel task: enough to recover senders efficiently, and to outweigh waking a thread.
 const ITEMS_PER_TASK: usize = 128;
-/// Items of one task if most have hints. It takes about 8 ms; a larger one would delay its block.
-pub const HINTED_ITEMS_PER_TASK: usize = 400;
+/// Items of one task if most have hints. It takes 3 to 6 ms; a larger one would delay its block.
+pub const HINTED_ITEMS_PER_TASK: usize = 800;
 
 /// An item after decoding and sender recovery.
 #[derive(Clone, Debug)]

@@ -1,4 +1,6 @@
 //! Single-threaded cost of sender recovery by batch size. Set `INTERLANE_DISABLE_SIMD=1` for libraries alone.
+//!
+//! Run with `cargo bench -p interlane-signatures -- [BATCH_SIZE...]`. Each figure is a median over batches.
 
 use std::time::Instant;
 
@@ -27,14 +29,23 @@ fn main() {
     println!("SIMD: {}. Microseconds for each signature:", is_simd_enabled());
     println!("batch  admission  no hints  true hints  one false hint");
     // A batch of 1 is plain libsecp256k1.
-    for batch_size in [1, 2, 3, 4, 5, 8, 16, 32, 64, 128, 400] {
+    let mut batch_sizes = Vec::from_iter(std::env::args().filter_map(|argument| argument.parse::<usize>().ok()));
+    if batch_sizes.is_empty() {
+        batch_sizes.extend([1, 2, 3, 4, 5, 8, 16, 32, 64, 128, 400, 800]);
+    }
+    for batch_size in batch_sizes {
         let measure = |recover: &Method| {
-            let (started_at, batches) = (Instant::now(), requests.chunks(batch_size).zip(hints.chunks(batch_size)));
-            let signers: Vec<Address> =
-                batches.flat_map(|(requests, hints)| recover(requests, hints)).flatten().collect();
-            let cost_us = started_at.elapsed().as_secs_f64() * 1e6 / SIGNATURE_COUNT as f64;
-            assert!(signers == expected, "wrong signer at batch size {batch_size}");
-            cost_us
+            let batches =
+                requests.chunks_exact(batch_size).zip(hints.chunks(batch_size)).zip(expected.chunks(batch_size));
+            let mut durations = Vec::from_iter(batches.map(|((requests, hints), expected)| {
+                let started_at = Instant::now();
+                let signers = recover(requests, hints);
+                let duration = started_at.elapsed();
+                assert!(signers.iter().flatten().eq(expected), "wrong signer at batch size {batch_size}");
+                duration
+            }));
+            durations.sort_unstable();
+            durations[durations.len() / 2].as_secs_f64() * 1e6 / batch_size as f64
         };
         let admission = measure(&|requests, _| {
             recover_and_create_hints(requests).into_iter().map(|result| Some(result?.0)).collect()

@@ -5,14 +5,14 @@
 //! system draws anew for each check. Nobody can search for a false hint in advance, and one passes on one node with
 //! probability `2^-64`.
 
-use std::collections::BTreeMap;
-
 use alloy_primitives::{B256, Signature, U256};
 use ark_ec::{AffineRepr, VariableBaseMSM};
 use ark_ff::{BigInt, PrimeField, Zero};
 use ark_secp256k1::Fr;
+use foldhash::{HashMap, HashMapExt};
 
 use crate::curve::{Affine, Projective, split_term};
+use crate::residues::{convert_to_element, invert_all};
 
 /// The library sums scalars below `2^64` in a separate pass, which costs more than adding them to that of the others.
 const COEFFICIENT_SHIFT_BITS: u32 = 56;
@@ -50,24 +50,26 @@ impl Equation {
             |signature: &Signature| parse_nonzero(signature.s()).filter(|_| signature.normalize_s().is_none());
         let mut s_inverses: Vec<Fr> =
             claims.iter().map(|(signature, ..)| parse_low_s(signature)).collect::<Option<_>>()?;
-        ark_ff::batch_inversion(&mut s_inverses);
+        invert_all(&mut s_inverses);
         let mut random_words = vec![[0; 8]; claims.len()];
         getrandom::fill(random_words.as_flattened_mut()).ok()?;
 
         let (mut nonce_terms, mut generator_scalar) = (Vec::with_capacity(claims.len()), Fr::zero());
-        let mut key_scalars = BTreeMap::<_, Fr>::new();
+        let (mut key_terms, mut key_indexes) = (Vec::with_capacity(claims.len()), HashMap::with_capacity(claims.len()));
         for ((&(signature, signing_hash, hint), s_inverse), word) in claims.iter().zip(s_inverses).zip(random_words) {
             let [key_x, key_y, nonce_y] = [0, 32, 64].map(|offset| U256::from_be_slice(&hint[offset..offset + 32]));
             let coefficient = convert_word(word);
             nonce_terms
                 .push((parse_point(signature.r(), nonce_y).filter(|_| nonce_y.bit(0) == signature.v())?, coefficient));
             let weight = coefficient * s_inverse;
-            *key_scalars.entry((key_x, key_y)).or_default() -= weight * parse_nonzero::<Fr>(signature.r())?;
-            let hash = U256::from_be_bytes(signing_hash.0).reduce_mod(U256::from_limbs(Fr::MODULUS.0));
-            generator_scalar += weight * Fr::from_bigint(BigInt(hash.into_limbs()))?;
+            let key_index = *key_indexes.entry(&hint[..64]).or_insert(key_terms.len());
+            if key_index == key_terms.len() {
+                key_terms.push((parse_point(key_x, key_y)?, Fr::zero()));
+            }
+            key_terms[key_index].1 -= weight * parse_nonzero::<Fr>(signature.r())?;
+            generator_scalar += weight * convert_to_element::<Fr>(U256::from_be_bytes(signing_hash.0));
         }
-        let key_terms = key_scalars.into_iter().map(|((x, y), scalar)| Some((parse_point(x, y)?, scalar)));
-        Some(Self { nonce_terms, key_terms: key_terms.collect::<Option<_>>()?, generator_scalar })
+        Some(Self { nonce_terms, key_terms, generator_scalar })
     }
 }
 

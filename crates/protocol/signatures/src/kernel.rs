@@ -32,7 +32,7 @@ pub struct MinSizes {
 pub trait Kernel: Sync {
     /// Returns a hint for each request, or `None` where libsecp256k1 must decide.
     fn recover_hints(&self, requests: &[(Signature, B256)]) -> Vec<Option<SignerHint>>;
-    /// Returns the sum of `terms`.
+    /// Returns the sum of `terms`, whose points are independent and uniformly random.
     fn sum_windows(&self, terms: &[Term]) -> WindowSums;
 
     fn get_min_sizes(&self) -> MinSizes {

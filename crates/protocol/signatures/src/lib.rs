@@ -13,6 +13,7 @@ mod faults;
 mod hashing;
 mod hints;
 mod kernel;
+mod residues;
 #[cfg(target_arch = "x86_64")]
 mod simd;
 

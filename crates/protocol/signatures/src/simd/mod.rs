@@ -6,6 +6,7 @@
 //! A lane gives a key only if both `R` and the key are on the curve.
 
 mod bucket_sum;
+mod buckets;
 pub mod field;
 mod multiplication;
 mod point;
@@ -14,13 +15,15 @@ mod projective;
 mod scalar;
 
 use alloy_primitives::{B256, Signature, U256};
+use ark_secp256k1::{Fq, Fr};
 
 pub use self::bucket_sum::sum_windows;
-use self::field::{Element, LANE_COUNT, LaneMask, MODULUS, compute_square_roots, split_limbs};
+use self::field::{Element, LANE_COUNT, LaneMask, compute_square_roots, split_limbs};
 use self::multiplication::{add_generator_multiple, multiply_point, prefetch_generator_multiples};
 use self::point::{Affine, compute_y_squared};
-use self::scalar::{ORDER, invert_all};
+use self::scalar::ORDER;
 use crate::SignerHint;
+use crate::residues::{convert_to_element, convert_to_integer, invert_all};
 
 /// Returns each signer's hint, or `None` where libsecp256k1 must decide.
 #[target_feature(enable = "avx512ifma")]
@@ -33,8 +36,8 @@ pub fn recover_hints(requests: &[(Signature, B256)]) -> Vec<Option<SignerHint>> 
     let r_values: Vec<U256> = requests.iter().map(get_valid_r).collect();
     let x_vectors = load_vectors(&r_values);
     let y_vectors = compute_square_roots(&Vec::from_iter(x_vectors.iter().map(|x| compute_y_squared(x))));
-    let mut r_inverses = r_values;
-    invert_all(&mut r_inverses, ORDER);
+    let mut r_inverses = Vec::from_iter(r_values.into_iter().map(convert_to_element::<Fr>));
+    invert_all(&mut r_inverses);
 
     let (mut keys, mut z_values) = (Vec::with_capacity(x_vectors.len()), Vec::with_capacity(requests.len()));
     for (group_index, group) in requests.chunks(LANE_COUNT).enumerate() {
@@ -43,22 +46,24 @@ pub fn recover_hints(requests: &[(Signature, B256)]) -> Vec<Option<SignerHint>> 
         let mut wrong_parity_lanes = 0;
         for (lane, (signature, signing_hash)) in group.iter().enumerate() {
             let r_inverse = r_inverses[group_index * LANE_COUNT + lane];
-            point_scalars[lane] = signature.s().mul_mod(r_inverse, ORDER);
-            generator_scalars[lane] = U256::from_be_bytes(signing_hash.0).mul_mod(ORDER - r_inverse, ORDER);
+            point_scalars[lane] = convert_to_integer(r_inverse * convert_to_element::<Fr>(signature.s()));
+            generator_scalars[lane] =
+                convert_to_integer(-r_inverse * convert_to_element::<Fr>(U256::from_be_bytes(signing_hash.0)));
             wrong_parity_lanes |= LaneMask::from(point.y.extract_lane(lane).bit(0) != signature.v()) << lane;
         }
         let point = point.negate_lanes(wrong_parity_lanes);
         prefetch_generator_multiples(generator_scalars);
         let mut key = multiply_point(&point, point_scalars);
         add_generator_multiple(&mut key, generator_scalars);
-        z_values.extend((0..group.len()).map(|lane| key.z.extract_lane(lane)));
+        z_values.extend((0..group.len()).map(|lane| convert_to_element::<Fq>(key.z.extract_lane(lane))));
         keys.push((Affine { x: key.x, y: key.y }, point.find_on_curve(), point.y));
     }
 
     // A lane with z = 0 becomes (0, 0), which is not on the curve.
-    invert_all(&mut z_values, MODULUS);
+    invert_all(&mut z_values);
+    let z_inverses = Vec::from_iter(z_values.into_iter().map(convert_to_integer));
     let mut hints = Vec::with_capacity(keys.len() * LANE_COUNT);
-    for ((key, valid_input_lanes, nonce_y), z_inverse) in keys.iter().zip(load_vectors(&z_values)) {
+    for ((key, valid_input_lanes, nonce_y), z_inverse) in keys.iter().zip(load_vectors(&z_inverses)) {
         let key = key.rescale(&z_inverse);
         let valid_lanes = valid_input_lanes & key.find_on_curve();
         hints.extend(

@@ -73,8 +73,11 @@ pub fn add_generator_multiple(sum: &mut Jacobian, scalars: [U256; LANE_COUNT]) {
     let recoded = scalars.map(recode_residue);
     for (window, multiples) in GENERATOR_TABLE.iter().enumerate() {
         let (indexes, negative_lanes) = get_digits::<GENERATOR_WINDOW_BITS>(&recoded, window);
-        let gather = |coordinate: usize| Element::from_lanes(indexes.map(|index| multiples[index][coordinate]));
-        sum.add_affine(&Affine { x: gather(0), y: gather(1) }.negate_lanes(negative_lanes));
+        let (mut x, mut y) = ([Limbs::default(); LANE_COUNT], [Limbs::default(); LANE_COUNT]);
+        for lane in 0..LANE_COUNT {
+            [x[lane], y[lane]] = multiples[indexes[lane]];
+        }
+        sum.add_affine(&Affine { x: Element::from_lanes(x), y: Element::from_lanes(y) }.negate_lanes(negative_lanes));
     }
 }
 

@@ -49,6 +49,21 @@ impl Affine {
         Self { x: self.x.multiply(&square).reduce(), y: scaled_y.multiply(&square).reduce() }
     }
 
+    /// Returns `other.x - x` and `other.y - y`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compute_deltas(&self, other: &Self) -> (Element, Element) {
+        (other.x.to_sum().subtract(&self.x).reduce(), other.y.to_sum().subtract(&self.y).reduce())
+    }
+
+    /// Returns the sum with the point at `x + delta_x` on the line with `slope`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn add_along_slope(&self, delta_x: &Element, slope: &Element) -> Self {
+        let x = slope.square().subtract(&self.x).subtract(&self.x).subtract(delta_x).reduce();
+        Self { x, y: slope.multiply(&self.x.to_sum().subtract(&x).reduce()).subtract(&self.y).reduce() }
+    }
+
     #[target_feature(enable = "avx512ifma")]
     pub fn to_jacobian(self) -> Jacobian {
         Jacobian { x: self.x, y: self.y, z: Element::splat(U256::ONE) }

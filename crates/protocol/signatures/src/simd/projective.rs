@@ -3,7 +3,7 @@
 
 use alloy_primitives::U256;
 
-use super::field::Element;
+use super::field::{Element, LaneMask};
 
 /// Eight points in homogeneous coordinates.
 #[derive(Clone, Copy)]
@@ -18,6 +18,13 @@ impl Projective {
     #[target_feature(enable = "avx512ifma")]
     pub fn create_identity() -> Self {
         Self { x: Element::splat(U256::ZERO), y: Element::splat(U256::ONE), z: Element::splat(U256::ZERO) }
+    }
+
+    /// Replaces the lanes in `mask` by those of `other`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn blend(&self, mask: LaneMask, other: &Self) -> Self {
+        Self { x: self.x.blend(mask, &other.x), y: self.y.blend(mask, &other.y), z: self.z.blend(mask, &other.z) }
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Integer arithmetic for one lane: inversion, decomposition and recoding of scalars.
+//! Integer arithmetic for one lane: decomposition and recoding of scalars.
 //!
 //! Signed scalars are in two's complement.
 
@@ -50,22 +50,11 @@ pub fn get_digit<const WIDTH: usize>(recoded: &U256, window: usize) -> (usize, b
     ((if is_negative { !bits } else { bits }) & ((1 << (WIDTH - 1)) - 1), is_negative)
 }
 
-/// Inverts `values`, which are below the prime `modulus`, with one inversion in total. Zero stays zero.
-pub fn invert_all(values: &mut [U256], modulus: U256) {
-    let mut product = U256::ONE;
-    let mut prefixes = Vec::with_capacity(values.len());
-    for value in values.iter().filter(|value| !value.is_zero()) {
-        prefixes.push(product);
-        product = product.mul_mod(*value, modulus);
-    }
-    let mut inverse = product.inv_mod(modulus).expect("a product of nonzero residues of a prime is nonzero");
-    for (value, prefix) in values.iter_mut().rev().filter(|value| !value.is_zero()).zip(prefixes.into_iter().rev()) {
-        (*value, inverse) = (inverse.mul_mod(prefix, modulus), inverse.mul_mod(*value, modulus));
-    }
-}
-
 /// Returns `[a, b]` with `a + b * lambda = scalar (mod n)`, each of magnitude below `2^128`.
 pub fn decompose_to_nearest(scalar: U256) -> [U256; 2] {
+    if let Some(short) = [scalar, scalar.wrapping_sub(ORDER)].into_iter().find(|half| is_short(*half)) {
+        return [short, U256::ZERO];
+    }
     let mut halves = [scalar, U256::ZERO];
     for (vector, coordinate) in LATTICE_BASIS.into_iter().zip(BASIS_COORDINATES) {
         let product: U512 = scalar.widening_mul(coordinate);
@@ -73,4 +62,9 @@ pub fn decompose_to_nearest(scalar: U256) -> [U256; 2] {
         halves = [0, 1].map(|half| halves[half].wrapping_sub(multiple.wrapping_mul(vector[half])));
     }
     halves
+}
+
+/// Returns whether `half` fits a signed word.
+fn is_short(half: U256) -> bool {
+    half.wrapping_add(U256::ONE << 63) >> 64 == U256::ZERO
 }

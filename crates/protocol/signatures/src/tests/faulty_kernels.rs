@@ -7,9 +7,9 @@ use ark_secp256k1::Fr;
 
 use super::emulated::{ArithmeticBug, PLANTED_BUG};
 use super::*;
-use crate::blinded_check::convert_to_integer;
 use crate::hints::Equation;
 use crate::kernel::{Term, WindowSums};
+use crate::residues::convert_to_integer;
 
 /// A right kernel whose input or output is altered.
 #[derive(Clone, Copy)]
@@ -38,6 +38,24 @@ impl Kernel for AlteredKernel {
         let mut sums = get_kernel().sum_windows(&terms);
         (self.alter_sums)(&mut sums);
         sums
+    }
+}
+
+/// Sums altered terms with the library, which is right for equal points too.
+struct LibraryKernel {
+    alter_terms: fn(&mut Vec<Term>),
+}
+
+impl Kernel for LibraryKernel {
+    fn recover_hints(&self, _: &[Request]) -> Vec<Option<SignerHint>> {
+        Vec::new()
+    }
+
+    fn sum_windows(&self, terms: &[Term]) -> WindowSums {
+        let mut terms = terms.to_vec();
+        (self.alter_terms)(&mut terms);
+        let sum = curve::Affine::from(sum_with_library(&terms));
+        WindowSums { window_bits: 0, sums: vec![[convert_to_integer(sum.x), convert_to_integer(sum.y), U256::ONE]] }
     }
 }
 
@@ -122,13 +140,15 @@ fn degenerate_sum_is_never_accepted() {
     }
 }
 
-/// Returns whether `kernel` would make `claims` pass if it were given their own points.
-fn passes_without_blinding(kernel: &dyn Kernel, claims: &[Claim]) -> bool {
+/// Returns whether a kernel with the bug `alter_terms` would make `claims` pass if it were given their own points. The
+/// library computes the sum, because the real kernel requires random points.
+fn passes_without_blinding(alter_terms: fn(&mut Vec<Term>), claims: &[Claim]) -> bool {
     let equation = Equation::from_claims(claims, |word| Fr::from(i64::from_le_bytes(word))).unwrap();
     let terms = equation.nonce_terms.into_iter().chain(equation.key_terms);
     let terms = terms.map(|(point, scalar)| ([point.x, point.y].map(convert_to_integer), convert_to_integer(scalar)));
-    let actual = blinded_check::combine_windows(kernel.sum_windows(&Vec::from_iter(terms))).unwrap();
-    actual == blinded_check::multiply_generator(equation.generator_scalar).unwrap()
+    let mut terms = Vec::from_iter(terms);
+    alter_terms(&mut terms);
+    sum_with_library(&terms) == blinded_check::multiply_generator(equation.generator_scalar).unwrap()
 }
 
 #[test]
@@ -151,7 +171,13 @@ fn forgery_for_a_kernel_that_loses_or_confuses_a_term_is_refused() {
         hint[64..].copy_from_slice(&nonce_y.to_be_bytes::<32>());
         let (kernel, claims) = (AlteredKernel { alter_terms, ..UNALTERED }, [(&signature, &hash, &hint)]);
         assert_ne!(recover_signer(&signature, hash), Some(derive_signer(&hint)));
-        assert!(passes_without_blinding(&kernel, &claims));
+        assert!(passes_without_blinding(alter_terms, &claims));
         assert!(!verify_with_kernel(&kernel, &claims));
+        assert!(!verify_with_kernel(&LibraryKernel { alter_terms }, &claims));
     }
+    let (requests, hints) = sign_hashes(&mut StdRng::seed_from_u64(9), 5);
+    assert!(verify_with_kernel(
+        &LibraryKernel { alter_terms: |_| {} },
+        &list_claims(&requests, hints.iter().map(Some))
+    ));
 }

@@ -78,6 +78,7 @@ fn no_formula_exceeds_the_bound_of_a_sum() {
     let (affine, mut jacobian, projective) = (Affine { x, y }, Jacobian { x, y, z }, Projective { x, y, z });
     affine.find_on_curve();
     affine.negate_lanes(1).rescale(&z);
+    affine.add_along_slope(&affine.compute_deltas(&affine).0, &z);
     jacobian.double();
     jacobian.add_affine(&affine);
     projective.add_affine(&x, &y);

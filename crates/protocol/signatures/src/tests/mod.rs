@@ -207,6 +207,35 @@ fn split_terms_are_short_and_have_the_same_sum() {
     }
 }
 
+fn sum_with_library(terms: &[kernel::Term]) -> curve::Projective {
+    use ark_ff::PrimeField;
+    let multiply = |&([x, y], scalar): &kernel::Term| {
+        hints::parse_point(x, y).unwrap() * ark_secp256k1::Fr::from_le_bytes_mod_order(&scalar.as_le_bytes())
+    };
+    terms.iter().map(multiply).sum()
+}
+
+#[test]
+fn sums_match_the_library_for_boundary_equal_and_random_scalars() {
+    let mut rng = StdRng::seed_from_u64(10);
+    let points = Vec::from_iter((0..700).map(|_| {
+        let point = blinded_check::multiply_generator(rng.random::<u128>().into()).unwrap();
+        [point.x, point.y].map(residues::convert_to_integer)
+    }));
+    let random_values = Vec::from_iter((0..700).map(|_| U256::from_be_bytes::<32>(rng.random())));
+    // Equal scalars put all points into the same buckets.
+    for values in [&list_boundary_values()[..], &random_values[..1], &random_values] {
+        for term_count in [0, 1, 2, 7, 8, 9, 60, 700] {
+            let scalars = values.iter().cycle().map(|value| value.reduce_mod(ORDER));
+            let terms = Vec::from_iter(points[..term_count].iter().copied().zip(scalars));
+            let expected = Some(sum_with_library(&terms));
+            for kernel in list_tested_kernels() {
+                assert_eq!(blinded_check::combine_windows(kernel.sum_windows(&terms)), expected, "{term_count} terms");
+            }
+        }
+    }
+}
+
 #[test]
 fn one_false_claim_fails_the_batch() {
     let alterations: [fn(&mut Signature, &mut B256, &mut SignerHint); 11] = [
