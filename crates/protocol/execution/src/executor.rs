@@ -92,6 +92,8 @@ pub(crate) struct BlockExecutor<'a> {
     pub proof_window: u64,
     has_open_escrow: bool,
     pub machine: Machine,
+    /// Only the tests that compare that path with revm clear it.
+    pub has_transfer_path: bool,
     pub receipts: Vec<Receipt>,
     /// The leaves of the first `receipts`.
     receipt_leaves: Vec<Hash>,
@@ -137,6 +139,7 @@ impl<'a> BlockExecutor<'a> {
             proof_window,
             has_open_escrow,
             machine,
+            has_transfer_path: true,
             receipts,
             receipt_leaves: Vec::new(),
             load_gas: 0,
@@ -147,7 +150,7 @@ impl<'a> BlockExecutor<'a> {
     }
 
     /// Executes each batch within its declared gas.
-    fn execute_batches(&mut self, batches: &[(&PreparedBatch, u64)]) -> Result<(), ExecutionError> {
+    pub fn execute_batches(&mut self, batches: &[(&PreparedBatch, u64)]) -> Result<(), ExecutionError> {
         let mut items = Vec::with_capacity(batches.iter().map(|(batch, _)| batch.items.len()).sum());
         for &(batch, mut remaining_gas) in batches {
             // Older rules cannot decode the batch, and so take it as empty.
@@ -206,6 +209,10 @@ impl<'a> BlockExecutor<'a> {
             && let Err(error) = validate_ledger_recipient(transaction.to, self.machine.gateway().refusal_rules)
         {
             Err(error)
+        } else if self.has_transfer_path
+            && let Some(outcome) = self.machine.run_transfer(&transaction)
+        {
+            Ok(outcome)
         } else {
             match self.machine.run_transaction(transaction.to_environment()) {
                 Ok(outcome) => Ok(outcome),
@@ -224,7 +231,7 @@ impl<'a> BlockExecutor<'a> {
         Ok(())
     }
 
-    fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
+    pub fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
         self.hash_new_receipts();
         let receipts_root = compute_list_root(&self.receipt_leaves);
         let load_gas = self.load_gas + self.machine.gateway().computation.get_gas();

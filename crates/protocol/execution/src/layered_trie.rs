@@ -51,14 +51,23 @@ impl LayeredTrie {
         layers.iter().rev().find_map(|layer| layer.changes.values.get(key)).copied().ok_or(trie)
     }
 
-    /// Reads those of `keys` that are on the disk concurrently, and loads the others into the CPU's cache.
-    pub fn prefetch(&self, keys: &[Hash]) {
+    /// Returns the value of each of `keys`, faster than separate reads because their cache misses and disk reads overlap.
+    /// A read that fails gives `None`, and is left to [`Self::get`].
+    pub fn read_values(&self, keys: &[Hash]) -> Vec<Option<Hash>> {
         let (trie, layers) = self.split_unhashed();
-        trie.prefetch(keys);
-        // No jump waits for these lookups, so their misses overlap.
-        for layer in layers {
-            std::hint::black_box(keys.iter().filter(|key| layer.changes.values.contains_key(*key)).count());
+        if layers.is_empty() && self.past_layer.is_none() {
+            return trie.read_values(keys);
         }
+        let mut values = Vec::from_iter(keys.iter().map(|key| self.past_layer()?.values.find_value(key)));
+        for layer in layers.iter().rev() {
+            for (key, value) in keys.iter().zip(&mut values) {
+                *value = value.or_else(|| layer.changes.values.get(key).copied());
+            }
+        }
+        let missing_keys = keys.iter().zip(&values).filter(|(_, value)| value.is_none()).map(|(key, _)| *key);
+        let trie_values = trie.read_values(&Vec::from_iter(missing_keys));
+        values.iter_mut().filter(|value| value.is_none()).zip(trie_values).for_each(|(value, read)| *value = read);
+        values
     }
 
     pub fn count_unhashed_layers(&self) -> usize {

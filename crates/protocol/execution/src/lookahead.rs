@@ -72,7 +72,7 @@ pub(crate) fn prefetch_stored_balances(executor: &mut BlockExecutor, items: &[Bl
     }
 }
 
-/// Returns whether `item` can read keys that [`crate::prefetch::KeyPredictor`] does not know.
+/// Returns whether `item` can read keys that [`crate::prefetch::predict_reads`] does not know.
 fn may_call_contract(item: &PreparedItem, registry: &RegistryView) -> bool {
     match item {
         PreparedItem::Transaction(transaction) => {
@@ -112,7 +112,7 @@ fn prefetch_storage(executor: &mut BlockExecutor, items: &[BlockItem]) -> usize 
             let previous_key_count = std::mem::replace(&mut key_count, speculation.machine.get_missing_keys().len());
             key_count > previous_key_count
         });
-        executor.parent.0.trie.prefetch(speculation.machine.get_missing_keys());
+        executor.parent.0.trie.read_values(speculation.machine.get_missing_keys());
         total_key_count += key_count;
     }
     total_key_count

@@ -91,8 +91,8 @@ impl ChainState {
     /// overlap.
     pub fn get_accounts(&self, addresses: impl Iterator<Item = Address>) -> Vec<Account> {
         let keys = Vec::from_iter(addresses.map(layout::derive_account_key));
-        self.0.trie.prefetch(&keys);
-        keys.iter().map(|key| Account::decode(&self.0.trie.get(key))).collect()
+        let values = self.0.trie.read_values(&keys).into_iter().zip(&keys);
+        values.map(|(value, key)| Account::decode(&value.unwrap_or_else(|| self.0.trie.get(key)))).collect()
     }
 
     /// Returns the balance of `holder` in `asset`.

@@ -80,6 +80,15 @@ impl From<InvalidTransaction> for TransactionError {
     }
 }
 
+/// The gas that follows from a transaction's fields. Both are at most its gas limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IntrinsicGas {
+    /// What is spent before the call.
+    pub initial: u64,
+    /// The least that the transaction uses (EIP-7623).
+    pub floor: u64,
+}
+
 /// A transaction that passed every stateless check, with its recovered sender.
 #[derive(Clone, Debug, Eq)]
 #[non_exhaustive]
@@ -100,6 +109,7 @@ pub struct Transaction {
     pub value: U256,
     pub input: alloy_primitives::Bytes,
     pub access_list: AccessList,
+    pub(crate) intrinsic_gas: IntrinsicGas,
     /// Lets other nodes check `sender` faster. Only the node that admitted the transaction has one.
     pub signer_hint: Option<Arc<SignerHint>>,
 }
@@ -129,6 +139,12 @@ impl Transaction {
     }
 
     pub(crate) fn to_environment(&self) -> TxEnv {
+        self.to_environment_with(self.input.clone())
+    }
+
+    /// Like [`Self::to_environment`], with `data` instead of the input.
+    #[inline]
+    pub(crate) fn to_environment_with(&self, data: alloy_primitives::Bytes) -> TxEnv {
         TxEnv {
             tx_type: self.transaction_type,
             caller: self.sender,
@@ -136,7 +152,7 @@ impl Transaction {
             gas_price: self.max_fee_per_gas,
             kind: self.to.into(),
             value: self.value,
-            data: self.input.clone(),
+            data,
             nonce: self.nonce,
             chain_id: Some(self.chain.0),
             access_list: self.access_list.clone(),
@@ -154,6 +170,7 @@ pub struct UnrecoveredTransaction {
     raw: Bytes,
     chain: ChainId,
     envelope: TxEnvelope,
+    intrinsic_gas: IntrinsicGas,
 }
 
 impl UnrecoveredTransaction {
@@ -170,8 +187,8 @@ impl UnrecoveredTransaction {
         if !envelope.is_legacy() && raw[0] != envelope.tx_type() as u8 {
             return Err(TransactionError::Malformed("a typed transaction starts with its type byte".into()));
         }
-        validate_envelope(&envelope, chain)?;
-        Ok(Self { raw, chain, envelope })
+        let intrinsic_gas = validate_envelope(&envelope, chain)?;
+        Ok(Self { raw, chain, envelope, intrinsic_gas })
     }
 
     /// Returns the decoded fields.
@@ -225,7 +242,7 @@ impl UnrecoveredTransaction {
     }
 
     fn into_transaction(self, sender: Address, hash: Hash) -> Transaction {
-        let Self { raw, chain, envelope } = self;
+        let Self { raw, chain, envelope, intrinsic_gas } = self;
         Transaction {
             hash,
             input: slice_input(&raw, &envelope).into(),
@@ -240,6 +257,7 @@ impl UnrecoveredTransaction {
             to: envelope.to(),
             value: envelope.value(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
+            intrinsic_gas,
             signer_hint: None,
         }
     }
@@ -280,7 +298,7 @@ fn slice_input(raw: &Bytes, envelope: &TxEnvelope) -> Bytes {
     if input == envelope.input().0 { input } else { envelope.input().0.clone() }
 }
 
-fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), TransactionError> {
+fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<IntrinsicGas, TransactionError> {
     // Blob fees burn the native asset, and an EIP-7702 authorization changes the nonce of another account.
     if envelope.is_eip4844() || envelope.is_eip7702() {
         return Err(TransactionError::UnsupportedType(envelope.tx_type() as u8));
@@ -313,6 +331,6 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), Transa
     match envelope.gas_limit() {
         actual if actual < minimum => Err(TransactionError::GasLimitTooLow { minimum, actual }),
         actual if actual > MAX_TRANSACTION_GAS => Err(TransactionError::GasLimitTooHigh { actual }),
-        _ => Ok(()),
+        _ => Ok(IntrinsicGas { initial: gas.initial_total_gas(), floor: gas.floor_gas() }),
     }
 }

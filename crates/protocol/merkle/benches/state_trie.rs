@@ -66,10 +66,7 @@ fn main() {
         probes.iter().for_each(|(key, _)| _ = black_box(versions[0].prove(key)))
     });
     let probes: Vec<_> = sample_changes().into_iter().map(|(key, _)| key).collect();
-    measure_operation("prefetch 64 keys, then get", OPERATION_COUNT, || {
-        for keys in probes.chunks(64) {
-            versions[0].prefetch(keys);
-            keys.iter().for_each(|key| _ = black_box(versions[0].get(key)));
-        }
+    measure_operation("read 64 keys together", OPERATION_COUNT, || {
+        probes.chunks(64).for_each(|keys| _ = black_box(versions[0].read_values(keys)))
     });
 }

@@ -1,4 +1,4 @@
-//! The only code that changes a balance outside revm's own value transfers and fees.
+//! The arithmetic of balances, and their changes in the journal outside revm's own value transfers and fees.
 
 use alloy_primitives::U256;
 use interlane_primitives::Address;
@@ -29,10 +29,19 @@ pub fn get_balance(journal: &mut StateJournal, asset: Address, holder: Address) 
     account.info.balance
 }
 
-/// Adds `amount`, which is part of the asset's supply and so cannot overflow.
+/// Returns `balance` after a credit of `amount`, which is part of the asset's supply and so cannot overflow.
+pub fn add_to_balance(balance: U256, amount: U256) -> U256 {
+    balance + amount
+}
+
+/// Returns the `balance` of `holder` after a debit of `amount`.
+pub fn subtract_from_balance(balance: U256, holder: Address, amount: U256) -> Result<U256, ERC20InsufficientBalance> {
+    balance.checked_sub(amount).ok_or(ERC20InsufficientBalance { sender: holder, balance, needed: amount })
+}
+
 pub fn credit_balance(journal: &mut StateJournal, asset: Address, holder: Address, amount: U256) {
     let balance = get_balance(journal, asset, holder);
-    set_balance(journal, asset, holder, balance + amount);
+    set_balance(journal, asset, holder, add_to_balance(balance, amount));
 }
 
 pub fn debit_balance(
@@ -41,9 +50,7 @@ pub fn debit_balance(
     holder: Address,
     amount: U256,
 ) -> Result<(), ERC20InsufficientBalance> {
-    let balance = get_balance(journal, asset, holder);
-    let remainder =
-        balance.checked_sub(amount).ok_or(ERC20InsufficientBalance { sender: holder, balance, needed: amount })?;
+    let remainder = subtract_from_balance(get_balance(journal, asset, holder), holder, amount)?;
     set_balance(journal, asset, holder, remainder);
     Ok(())
 }

@@ -8,12 +8,13 @@ use interlane_primitives::{Address, AssetIndex, Hash, Message};
 use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
+use super::balance_table::{BalanceEntry, BalanceTable, Location};
 use super::block_hashes::BlockHashCache;
 use crate::create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 use crate::emulation::get_precompile_code;
 use crate::executor::BlockItem;
 use crate::layout::{self, Account, decode_balance};
-use crate::prefetch::KeyPredictor;
+use crate::prefetch::{PredictedRead, predict_message_reads, predict_reads};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
 use crate::{ChainState, ExecutionError, StateChanges};
@@ -24,20 +25,20 @@ const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
 /// so its work stays proportional to the loaded code.
 const RETAINED_CODE_BYTES_PER_ACCOUNT: usize = 128;
 
-/// A trie entry that revm has loaded. Keeping it saves hashing its key and reading it again at the end of the block.
-struct LoadedEntry {
+/// A storage slot or an allowance that revm has loaded. Keeping it saves hashing its key and reading it again at the end of
+/// the block.
+struct LoadedSlot {
     address: Address,
-    /// Absent for the account itself.
-    slot: Option<U256>,
+    slot: U256,
     key: Hash,
-    value: Hash,
+    parent_value: Hash,
 }
 
 pub struct StateDatabase {
     parent: ChainState,
     registry: Arc<RegistryView>,
-    loaded: Vec<LoadedEntry>,
-    predictor: KeyPredictor,
+    pub balances: BalanceTable,
+    slots: Vec<LoadedSlot>,
     /// The size of the code that revm has loaded since it was last released.
     loaded_code_bytes: usize,
     block_hashes: BlockHashCache,
@@ -49,12 +50,12 @@ pub struct StateDatabase {
 
 impl StateDatabase {
     pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
-        let (loaded, predictor, block_hashes) = Default::default();
+        let (balances, slots, block_hashes) = Default::default();
         Self {
             parent,
             registry,
-            loaded,
-            predictor,
+            balances,
+            slots,
             loaded_code_bytes: 0,
             block_hashes,
             disk_read_count: 0,
@@ -62,21 +63,46 @@ impl StateDatabase {
         }
     }
 
-    pub fn reserve_entries(&mut self, entry_count: usize) {
-        self.loaded.reserve(entry_count);
-    }
-
     pub fn prefetch_entries(&mut self, items: &[BlockItem]) {
-        self.parent.0.trie.prefetch(self.predictor.predict_keys(items, &self.registry));
+        self.balances.load_entries(&predict_reads(items, &self.registry), &self.parent.0.trie);
     }
 
-    pub fn has_uncached_entries(&mut self, items: &[BlockItem]) -> bool {
-        let keys = self.predictor.predict_keys(items, &self.registry);
-        keys.iter().any(|key| self.parent.0.trie.get_cached(key).is_none())
+    pub fn has_uncached_entries(&self, items: &[BlockItem]) -> bool {
+        let derive_key = |read: PredictedRead| layout::derive_balance_key(read.asset, read.holder);
+        let mut keys = predict_reads(items, &self.registry).into_iter().map(derive_key);
+        keys.any(|key| self.parent.0.trie.get_cached(&key).is_none())
     }
 
     pub fn prefetch_messages(&mut self, messages: &[Message]) {
-        self.parent.0.trie.prefetch(self.predictor.predict_message_keys(messages));
+        self.balances.load_entries(&predict_message_reads(messages), &self.parent.0.trie);
+    }
+
+    /// Returns the index in `balances` of the balance of `holder`, which is then in that table or in the journal.
+    #[inline]
+    pub fn load_balance(&mut self, asset: AssetIndex, holder: Address) -> usize {
+        let index = self.balances.find_or_insert(asset, holder);
+        if self.balances.entries[index].location == Location::Trie {
+            let value = self.read_value(self.balances.entries[index].key);
+            self.balances.entries[index].set_parent_value(value);
+        }
+        index
+    }
+
+    /// Returns `false` if the account `entry` had no code before the block, under any rules version.
+    pub fn may_have_code(&self, entry: &BalanceEntry) -> bool {
+        Account::decode(&entry.parent_value).has_code || self.has_constant_code(entry.holder)
+    }
+
+    fn has_constant_code(&self, address: Address) -> bool {
+        self.registry.is_precompile(address) || address == CREATE2_DEPLOYER_ADDRESS
+    }
+
+    /// Returns the balance of `holder` to revm, which loads each one at most once.
+    fn move_to_journal(&mut self, asset: AssetIndex, holder: Address) -> &BalanceEntry {
+        let index = self.load_balance(asset, holder);
+        let entry = &mut self.balances.entries[index];
+        entry.location = Location::Journal;
+        entry
     }
 
     /// Between transactions, removes an excess of loaded code from `accounts`, where it cannot be evicted.
@@ -87,8 +113,7 @@ impl StateDatabase {
         self.loaded_code_bytes = 0;
         for (&address, account) in accounts {
             // The code store lacks the constant code, so revm could not load it again.
-            let is_constant = self.registry.is_precompile(address) || address == CREATE2_DEPLOYER_ADDRESS;
-            if !account.is_created() && !account.info.is_empty_code_hash() && !is_constant {
+            if !account.is_created() && !account.info.is_empty_code_hash() && !self.has_constant_code(address) {
                 account.info.code = None;
                 account.set_current_info_as_original();
             }
@@ -98,27 +123,32 @@ impl StateDatabase {
     /// Compares `accounts`, the journal's state after a block, with what was loaded.
     pub fn collect_changes(&self, accounts: &EvmState) -> Result<(StateChanges, SupplyChanges), ExecutionError> {
         let (mut changes, mut supply_changes) = (StateChanges::default(), SupplyChanges::default());
-        changes.values.reserve(self.loaded.len() + 1);
-        let mut previous_values = Vec::with_capacity(self.loaded.len() + 1);
+        let entry_count = self.balances.entries.len() + self.slots.len() + 1;
+        changes.values.reserve(entry_count);
+        let mut previous_values = Vec::with_capacity(entry_count);
         self.write_unloaded(
             &mut changes,
             layout::derive_block_hash_key(self.parent.header().number),
             self.parent.block_hash(),
         );
-        for entry in &self.loaded {
-            let account = &accounts[&entry.address];
-            let value = match entry.slot {
-                Some(slot) => account.storage[&slot].present_value.into(),
-                None => self.collect_account(entry, account, &mut changes)?.encode(),
-            };
-            if value != entry.value {
-                changes.values.insert(entry.key, value);
-                previous_values.push((entry.key, entry.value));
-                if let Some(asset) = layout::find_balance_asset(&entry.key) {
-                    supply_changes.record_change(asset, decode_balance(&entry.value), decode_balance(&value));
+        let mut new_values = Vec::with_capacity(entry_count);
+        let mut record_value = |key: Hash, parent_value: Hash, value: Hash| {
+            if value != parent_value {
+                new_values.push((key, value));
+                previous_values.push((key, parent_value));
+                if let Some(asset) = layout::find_balance_asset(&key) {
+                    supply_changes.record_change(asset, decode_balance(&parent_value), decode_balance(&value));
                 }
             }
+        };
+        for entry in self.balances.entries.iter().filter(|entry| entry.location != Location::Trie) {
+            record_value(entry.key, entry.parent_value, self.collect_balance(entry, accounts, &mut changes)?);
         }
+        for LoadedSlot { address, slot, key, parent_value } in &self.slots {
+            record_value(*key, *parent_value, accounts[address].storage[slot].present_value.into());
+        }
+        // In a loop of their own, the table's cache misses overlap.
+        changes.values.extend(new_values);
         previous_values.extend_from_slice(&changes.previous_values);
         previous_values.shrink_to_fit();
         changes.previous_values = Arc::new(previous_values);
@@ -131,38 +161,53 @@ impl StateDatabase {
         changes.values.insert(key, value);
     }
 
-    /// Returns the account's new record. For a new contract it also writes the code and storage, which revm never loads.
-    fn collect_account(
+    /// Returns the trie value of `entry` after the block.
+    fn collect_balance(
         &self,
-        entry: &LoadedEntry,
-        account: &revm::state::Account,
+        entry: &BalanceEntry,
+        accounts: &EvmState,
         changes: &mut StateChanges,
-    ) -> Result<Account, ExecutionError> {
-        let mut has_code = Account::decode(&entry.value).has_code;
-        if account.is_created() {
-            if let Some(code) = account.info.code.as_ref().filter(|code| !code.is_empty()) {
-                has_code = true;
-                let hash = account.info.code_hash;
-                self.parent.0.context.codes.insert(hash, code.original_bytes().0);
-                changes.insert_code(hash, code.original_bytes().0);
-                self.write_unloaded(changes, layout::derive_code_hash_key(entry.address), hash);
+    ) -> Result<Hash, ExecutionError> {
+        let &BalanceEntry { asset, holder, location, mut nonce, mut balance, .. } = entry;
+        if asset != AssetIndex::NATIVE {
+            if location == Location::Journal {
+                let token = &accounts[&self.registry.assets[usize::from(asset.0)].address];
+                balance = token.storage[&layout::get_balance_slot(holder)].present_value;
             }
-            for (&slot, value) in account.storage.iter().filter(|(_, value)| !value.present_value.is_zero()) {
-                self.write_unloaded(
-                    changes,
-                    layout::derive_storage_key(entry.address, slot),
-                    value.present_value.into(),
-                );
-            }
+            return Ok(balance.into());
         }
-        let balance = account.info.balance.try_into().map_err(|_| ExecutionError::BalanceOverflow(entry.address))?;
-        Ok(Account { has_code, nonce: account.info.nonce, balance })
+        let mut has_code = Account::decode(&entry.parent_value).has_code;
+        if location == Location::Journal {
+            let account = &accounts[&holder];
+            (nonce, balance) = (account.info.nonce, account.info.balance);
+            has_code |= account.is_created() && self.collect_new_contract(holder, account, changes);
+        }
+        let balance = balance.try_into().map_err(|_| ExecutionError::BalanceOverflow(holder))?;
+        Ok(Account { has_code, nonce, balance }.encode())
     }
 
-    fn load_entry(&mut self, address: Address, slot: Option<U256>, key: Hash) -> Hash {
-        let value = self.parent.0.trie.get_cached(&key).unwrap_or_else(|| self.read_uncached(key));
-        self.loaded.push(LoadedEntry { address, slot, key, value });
-        value
+    /// Writes the code and the storage of a created `account`, which revm never loads. Returns whether it has code.
+    fn collect_new_contract(
+        &self,
+        address: Address,
+        account: &revm::state::Account,
+        changes: &mut StateChanges,
+    ) -> bool {
+        let code = account.info.code.as_ref().filter(|code| !code.is_empty());
+        if let Some(code) = code {
+            let hash = account.info.code_hash;
+            self.parent.0.context.codes.insert(hash, code.original_bytes().0);
+            changes.insert_code(hash, code.original_bytes().0);
+            self.write_unloaded(changes, layout::derive_code_hash_key(address), hash);
+        }
+        for (&slot, value) in account.storage.iter().filter(|(_, value)| !value.present_value.is_zero()) {
+            self.write_unloaded(changes, layout::derive_storage_key(address, slot), value.present_value.into());
+        }
+        code.is_some()
+    }
+
+    fn read_value(&mut self, key: Hash) -> Hash {
+        self.parent.0.trie.get_cached(&key).unwrap_or_else(|| self.read_uncached(key))
     }
 
     #[cold]
@@ -180,13 +225,12 @@ impl Database for StateDatabase {
     type Error = Infallible;
 
     fn basic(&mut self, address: Address) -> Result<Option<AccountInfo>, Infallible> {
-        let key = self.predictor.get_balance_key(AssetIndex::NATIVE, address);
-        let account = Account::decode(&self.load_entry(address, None, key));
-        let mut info = AccountInfo { balance: U256::from(account.balance), nonce: account.nonce, ..Default::default() };
+        let &BalanceEntry { balance, nonce, parent_value, .. } = self.move_to_journal(AssetIndex::NATIVE, address);
+        let mut info = AccountInfo { balance, nonce, ..Default::default() };
         if self.registry.is_precompile(address) {
             let (hash, code) = get_precompile_code(address, self.registry.rules_version);
             (info.code_hash, info.code) = (*hash, Some(code.clone()));
-        } else if account.has_code {
+        } else if Account::decode(&parent_value).has_code {
             info.code_hash = self.parent.0.trie.get(&layout::derive_code_hash_key(address));
             // revm asks for the code if it needs it.
             info.code = None;
@@ -205,12 +249,14 @@ impl Database for StateDatabase {
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {
         let key = match self.registry.find_token(address) {
             Some(asset) => match layout::find_slot_holder(slot) {
-                Some(holder) => self.predictor.get_balance_key(asset, holder),
+                Some(holder) => return Ok(self.move_to_journal(asset, holder).balance),
                 None => layout::derive_allowance_key(asset, slot),
             },
             None => layout::derive_storage_key(address, slot),
         };
-        Ok(self.load_entry(address, Some(slot), key).into())
+        let parent_value = self.read_value(key);
+        self.slots.push(LoadedSlot { address, slot, key, parent_value });
+        Ok(parent_value.into())
     }
 
     /// revm asks only for the 256 blocks before the current one. A simulation can be several blocks ahead.

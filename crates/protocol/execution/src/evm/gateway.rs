@@ -222,7 +222,7 @@ fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, destination:
     if recipient.is_zero() || call.gateway.registry.is_precompile(recipient) {
         return false;
     }
-    if !call.has_recipient_checks() {
+    if !call.gateway.has_recipient_checks() {
         return true;
     }
     if is_ethereum_precompile(recipient) || is_asset_address(recipient) {

@@ -81,6 +81,11 @@ impl GatewayState {
         }
     }
 
+    /// Returns whether calls refuse the input that rules version 1 accepted by mistake.
+    pub fn has_recipient_checks(&self) -> bool {
+        self.refusal_rules.has(Feature::RecipientChecks)
+    }
+
     /// Gives a validated and debited `message` its nonce, and emits `MessageQueued`.
     pub fn queue_message(
         &mut self,

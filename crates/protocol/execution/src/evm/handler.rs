@@ -4,7 +4,7 @@ use alloy_primitives::U256;
 use alloy_sol_types::SolError;
 use interlane_primitives::{Feature, GATEWAY_ADDRESS, Hash};
 use revm::context::result::HaltReason;
-use revm::context::{Cfg, JournalTr, Transaction};
+use revm::context::{Cfg, JournalTr};
 use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, post_execution};
 use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
@@ -12,6 +12,7 @@ use revm::interpreter::interpreter_action::FrameInit;
 use super::interpreter::run_interpreter;
 use super::recreation::Recreation;
 use super::self_destruct::clear_destroyed_accounts;
+use super::transfer::compute_gas_cost;
 use super::{ChainEvm, EvmError};
 use crate::abi::IGateway;
 
@@ -60,10 +61,10 @@ impl Handler for ChainHandler {
     /// Pays the fee account all that the sender pays, the base fee included, apart from the fees that messages carry.
     fn reward_beneficiary(&self, evm: &mut ChainEvm, result: &mut FrameResult) -> Result<(), EvmError> {
         let context = &mut evm.ctx;
-        let gas_price = context.tx.effective_gas_price(context.block.basefee.into());
+        let paid_amount = compute_gas_cost(&context.tx, context.block.basefee, result.gas().used());
         let message_fees = context.chain.sum_pending_fees(&mut context.journaled_state).amount;
         // It saturates only in a simulation with a gas price of 0.
-        let fee = (U256::from(gas_price) * U256::from(result.gas().used())).saturating_sub(U256::from(message_fees));
+        let fee = paid_amount.saturating_sub(U256::from(message_fees));
         Ok(context.journaled_state.balance_incr(context.block.beneficiary, fee)?)
     }
 }

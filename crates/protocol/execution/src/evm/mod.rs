@@ -1,5 +1,7 @@
-//! One revm instance with the gateway and the assets as precompiles. Its journal holds a whole block's changes.
+//! One revm instance with the gateway and the assets as precompiles. Its journal and the balance table hold a
+//! whole block's changes.
 
+mod balance_table;
 mod balances;
 mod block_hashes;
 mod computation;
@@ -17,6 +19,7 @@ mod recreation;
 mod self_destruct;
 mod token;
 mod token_bridge;
+mod transfer;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -120,14 +123,14 @@ impl Machine {
         Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
     }
 
-    /// Sizes the block's tables for `item_count` transfers, which saves moving their large elements as they grow.
+    /// Sizes the block's tables for `item_count` transactions, which saves moving their large elements as they grow.
     pub fn reserve_items(&mut self, item_count: usize) {
         let journal = &mut self.0.ctx.journaled_state;
-        journal.inner.state.reserve(item_count + 2);
-        journal.database.reserve_entries(2 * item_count);
+        journal.inner.state.reserve(item_count / 3 + 2);
+        journal.database.balances.reserve_entries(2 * item_count + 2);
     }
 
-    /// Loads the trie paths that `items` are likely to read from the disk, and into the CPU's cache.
+    /// Loads the balances that `items` are likely to read, all together.
     pub fn prefetch_entries(&mut self, items: &[BlockItem]) {
         self.0.ctx.journaled_state.database.prefetch_entries(items);
     }

@@ -3,7 +3,7 @@
 use alloy_primitives::U256;
 use alloy_sol_types::abi::AbiDecoderConfig;
 use alloy_sol_types::{SolError, SolEvent, SolInterface};
-use interlane_primitives::{Address, Feature, GATEWAY_ADDRESS};
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
 use revm::context::JournalTr;
 use revm::handler::{EthPrecompiles, PrecompileProvider};
 use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, InterpreterResult};
@@ -70,11 +70,6 @@ impl PrecompileCall<'_> {
         self.charge_gas(costs.map_or(0, |costs| costs.new_key_gas.saturating_sub(paid_gas)))
     }
 
-    /// Returns whether the call refuses the input that rules version 1 accepted by mistake.
-    pub fn has_recipient_checks(&self) -> bool {
-        self.gateway.refusal_rules.has(Feature::RecipientChecks)
-    }
-
     pub fn require_value(&self, expected: U256) -> Result<(), Failure> {
         if self.value == expected {
             Ok(())
@@ -94,6 +89,11 @@ impl PrecompileCall<'_> {
     }
 }
 
+/// Returns what any call of the gateway or of a token costs with `input_length` bytes.
+pub fn compute_call_gas(input_length: usize) -> u64 {
+    PRECOMPILE_CALL_GAS + PRECOMPILE_BYTE_GAS * input_length as u64
+}
+
 pub fn is_ethereum_precompile(address: Address) -> bool {
     EthPrecompiles::new(SPEC).contains(&address)
 }
@@ -108,6 +108,10 @@ impl Default for Precompiles {
 }
 
 impl Precompiles {
+    pub fn contains_ethereum_precompile(&self, address: Address) -> bool {
+        self.0.contains(&address)
+    }
+
     /// Runs the precompile with a fraction of the gas, so that it refuses work that the caller cannot pay for.
     fn run_ethereum_precompile(
         &mut self,
@@ -154,7 +158,7 @@ impl PrecompileProvider<EvmContext> for Precompiles {
             is_static: inputs.is_static,
             gas: Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir),
         };
-        let result = call.charge_gas(PRECOMPILE_CALL_GAS + PRECOMPILE_BYTE_GAS * input.len() as u64).and_then(|()| {
+        let result = call.charge_gas(compute_call_gas(input.len())).and_then(|()| {
             // A delegated call reports another account as the caller, and a value that the precompile never received.
             if matches!(inputs.scheme, CallScheme::DelegateCall | CallScheme::CallCode) {
                 return Err(IGateway::DelegatedCall.into());

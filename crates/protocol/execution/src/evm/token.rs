@@ -4,6 +4,7 @@ use alloy_primitives::U256;
 use alloy_sol_types::SolValue;
 use interlane_primitives::{Address, AssetIndex};
 
+use super::GatewayState;
 use super::balances::{credit_balance, debit_balance, get_balance, read_slot, replace_slot};
 use super::precompile::{Failure, PrecompileCall};
 use crate::abi::IERC20::{self, IERC20Calls};
@@ -51,15 +52,7 @@ fn transfer_tokens(
     value: U256,
 ) -> Result<Vec<u8>, Failure> {
     call.charge_write(TOKEN_WRITE_GAS)?;
-    // A `Transfer` from zero means that the tokens arrived on the chain.
-    if from.is_zero() && call.has_recipient_checks() {
-        return Err(IERC20::ERC20InvalidSender { sender: from }.into());
-    }
-    // A `Transfer` to zero means that the tokens left the chain, and a precompile could never spend them.
-    if to.is_zero() || call.gateway.registry.is_precompile(to) || (is_asset_address(to) && call.has_recipient_checks())
-    {
-        return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
-    }
+    validate_transfer(call.gateway, from, to)?;
     let is_new_holder = !value.is_zero() && get_balance(call.journal, token, to).is_zero();
     debit_balance(call.journal, token, from, value)?;
     if is_new_holder {
@@ -68,6 +61,18 @@ fn transfer_tokens(
     credit_balance(call.journal, token, to, value);
     call.emit_event(token, &IERC20::Transfer { from, to, value });
     Ok(true.abi_encode())
+}
+
+pub fn validate_transfer(gateway: &GatewayState, from: Address, to: Address) -> Result<(), Failure> {
+    // A `Transfer` from zero means that the tokens arrived on the chain.
+    if from.is_zero() && gateway.has_recipient_checks() {
+        return Err(IERC20::ERC20InvalidSender { sender: from }.into());
+    }
+    // A `Transfer` to zero means that the tokens left the chain, and a precompile could never spend them.
+    if to.is_zero() || gateway.registry.is_precompile(to) || (is_asset_address(to) && gateway.has_recipient_checks()) {
+        return Err(IERC20::ERC20InvalidReceiver { receiver: to }.into());
+    }
+    Ok(())
 }
 
 fn spend_allowance(call: &mut PrecompileCall, token: Address, owner: Address, value: U256) -> Result<(), Failure> {
@@ -85,9 +90,9 @@ fn spend_allowance(call: &mut PrecompileCall, token: Address, owner: Address, va
 }
 
 fn validate_approval(call: &PrecompileCall, owner: Address, spender: Address) -> Result<(), Failure> {
-    if owner.is_zero() && call.has_recipient_checks() {
+    if owner.is_zero() && call.gateway.has_recipient_checks() {
         Err(IERC20::ERC20InvalidApprover { approver: owner }.into())
-    } else if spender.is_zero() && call.has_recipient_checks() {
+    } else if spender.is_zero() && call.gateway.has_recipient_checks() {
         Err(IERC20::ERC20InvalidSpender { spender }.into())
     } else {
         Ok(())

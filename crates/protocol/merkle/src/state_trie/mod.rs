@@ -42,7 +42,7 @@ pub use self::hashing::hash_subtrees;
 use self::lineage::Lineage;
 pub use self::lineage::{Fork, UnstoredChanges};
 pub use self::node::split_entries;
-use self::node::{Entry, NodeRef, Subtree};
+use self::node::{Entry, NodeRef, Subtree, list_stub_keys};
 pub use self::node_cache::NodeCache;
 pub use self::prefix::KeyPrefix;
 pub use self::proof::{StateProof, verify_state_proof};
@@ -113,14 +113,29 @@ impl StateTrie {
     #[inline]
     fn get_in_arena(&self, key: &Hash) -> Option<Hash> {
         let arena = self.0.get_arena();
-        let node = arena.find_leaf_node(self.0.root.node.extent, 0, key);
-        (!node.is_stub()).then(|| arena.iter_entries(node).find(|entry| entry.0 == *key).unwrap_or_default().1)
+        arena.find_value(arena.find_leaf_node(self.0.root.node.extent, 0, key), key)
+    }
+
+    /// Returns the value of each of `keys`, faster than separate reads because their cache misses and disk reads overlap.
+    /// A read that fails gives `None`.
+    pub fn read_values(&self, keys: &[Hash]) -> Vec<Option<Hash>> {
+        let arena = self.0.get_arena();
+        let nodes = arena.prefetch_paths(self.0.root.node.extent, 0, keys.iter(), 1);
+        let mut values = Vec::from_iter(nodes.iter().zip(keys).map(|(&node, key)| arena.find_value(node, key)));
+        let missing_keys = list_stub_keys(&nodes, keys.iter());
+        if !missing_keys.is_empty() {
+            let stored = self.0.get_stored();
+            stored.prefetch_keys(&missing_keys);
+            let missing_values = values.iter_mut().filter(|value| value.is_none());
+            missing_values.zip(&missing_keys).for_each(|(value, key)| *value = stored.get_cached_value(key));
+        }
+        values
     }
 
     /// Loads the paths of `keys` into the CPU's cache, and their buckets from the disk into memory, all together. That
     /// is faster than a miss in each later read or update. A read that fails is left to those.
     pub fn prefetch(&self, keys: &[Hash]) {
-        self.0.prefetch_stubs(&self.0.get_arena().prefetch_paths(self.0.root.node.extent, 0, keys.iter(), 1));
+        self.read_values(keys);
     }
 
     /// Returns the version after `changes`, which may be in any order. The last change of a key wins.

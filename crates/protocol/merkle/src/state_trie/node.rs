@@ -121,6 +121,19 @@ impl Arena {
         self.get_lines(bucket).iter().map(|line| line.load().map(Hash::new).into())
     }
 
+    /// Returns the value of `key` in `node`, which is not a branch, or `None` for a stub.
+    #[inline]
+    pub fn find_value(&self, node: Extent, key: &Hash) -> Option<Hash> {
+        if node.is_stub() {
+            return None;
+        }
+        let first_word = u64::from_ne_bytes(*key.first_chunk().expect("a key has 32 bytes"));
+        let mut candidates = self.get_lines(node).iter().filter(|line| line.load_word(0) == first_word);
+        Some(
+            candidates.find_map(|line| Some(line.load()).filter(|line| line[0] == key.0)).unwrap_or_default()[1].into(),
+        )
+    }
+
     /// Returns a new node with the lines of `node`. A branch gets `children`, which have the same entries as its own.
     pub fn copy_node(&self, node: Extent, children: Option<Children>) -> Extent {
         let mut copy = node;
@@ -141,35 +154,38 @@ impl Arena {
     }
 
     /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap. Returns the
-    /// keys whose paths end in a stub.
+    /// first node on each path that is not a branch.
     pub fn prefetch_paths<'a>(
         &self,
         node: Extent,
         mut depth: usize,
         keys: impl Iterator<Item = &'a Hash>,
         branch_line_count: usize,
-    ) -> Vec<Hash> {
+    ) -> Vec<Extent> {
+        let mut cursors = Vec::from_iter(keys.enumerate());
+        let mut nodes = vec![node; cursors.len()];
         if !node.is_branch() {
-            return if node.is_stub() { keys.copied().collect() } else { Vec::new() };
+            return nodes;
         }
-        let mut missing_keys = Vec::new();
-        let mut cursors: Vec<_> = keys.map(|key| (key, node)).collect();
         while !cursors.is_empty() {
             // A loop of its own, in which no jump depends on a load that can miss.
-            cursors.iter_mut().for_each(|(key, node)| *node = self.find_child(*node, key, depth));
+            cursors.iter().for_each(|&(index, key)| nodes[index] = self.find_child(nodes[index], key, depth));
             let mut previous = Extent::default();
-            cursors.retain(|&(key, node)| {
-                if node.is_stub() {
-                    missing_keys.push(*key);
-                } else if std::mem::replace(&mut previous, node) != node {
-                    self.prefetch_node(node, branch_line_count);
+            cursors.retain(|&(index, _)| {
+                if std::mem::replace(&mut previous, nodes[index]) != nodes[index] {
+                    self.prefetch_node(nodes[index], branch_line_count);
                 }
-                node.is_branch()
+                nodes[index].is_branch()
             });
             depth += BRANCH_BITS;
         }
-        missing_keys
+        nodes
     }
+}
+
+/// Returns those of `keys` whose element of `nodes` is a stub.
+pub fn list_stub_keys<'a>(nodes: &[Extent], keys: impl Iterator<Item = &'a Hash>) -> Vec<Hash> {
+    nodes.iter().zip(keys).filter(|(node, _)| node.is_stub()).map(|(_, key)| *key).collect()
 }
 
 /// Returns the half line of a branch that holds the hash of the aligned span of `width` children with `child_index`.

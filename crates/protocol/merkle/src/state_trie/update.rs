@@ -14,7 +14,7 @@ use super::arena::{Arena, Extent, Line, StoredLine};
 use super::hashing::{HashGraph, HashId};
 use super::node::{
     BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, MAX_BUCKET_ENTRIES, NodeRef, Subtree,
-    get_child_index, get_hash_index, group_by_child,
+    get_child_index, get_hash_index, group_by_child, list_stub_keys,
 };
 use super::node_cache::MAX_EXPANSION_UTILIZATION;
 use super::prefix::KeyPrefix;
@@ -144,8 +144,9 @@ impl Updater<'_> {
     fn update_subtree(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> Subtree {
         let (arena, max_staged_changes) = (self.context.arena, self.max_staged_changes);
         if changes.len() <= MAX_STAGED_CHANGES && max_staged_changes == MAX_STAGED_CHANGES {
+            let keys = changes.iter().map(|(key, _)| key);
             let missing_keys =
-                arena.prefetch_paths(node.extent, depth, changes.iter().map(|(key, _)| key), BRANCH_LINES);
+                list_stub_keys(&arena.prefetch_paths(node.extent, depth, keys.clone(), BRANCH_LINES), keys);
             if let Some(stored) = self.context.stored.filter(|_| missing_keys.len() > 1) {
                 stored.prefetch_keys(&missing_keys);
             }

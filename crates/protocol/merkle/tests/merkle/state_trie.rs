@@ -101,7 +101,7 @@ fn check_versions(steps: &[Step], probes: &[Hash]) {
     for (trie, model) in versions {
         assert_eq!(list_entries(&trie), Vec::from_iter(model.clone()));
         assert_eq!(trie.root(), compute_jmt_root(&model));
-        trie.prefetch(probes);
+        assert_eq!(trie.read_values(probes), Vec::from_iter(probes.iter().map(|key| Some(trie.get(key)))));
         for key in probes {
             let expected = model.get(key).copied().unwrap_or_default();
             assert_eq!(trie.get(key), expected);
