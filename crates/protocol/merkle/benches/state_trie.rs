@@ -13,7 +13,7 @@ use rand::prelude::*;
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
-const OPERATION_COUNT: usize = 200_000;
+const OPERATION_COUNT: usize = 500_000;
 /// About one finality wait of 10 ms blocks.
 const RETAINED_VERSIONS: usize = 30;
 

@@ -2,6 +2,8 @@
 //!
 //! A node is the keyed BLAKE3 hash of 64 bytes, which is one compression, and 16 of them run in parallel with AVX-512.
 
+use std::num::NonZeroU64;
+
 use blake3::IncrementCounter;
 use blake3::platform::Platform;
 use interlane_primitives::Hash;
@@ -38,11 +40,26 @@ const KNOWN_LEVEL: u32 = 0;
 /// The level of a leaf's hash. A branch's hash is above this level, and above those of its inputs.
 const LEAF_LEVEL: u32 = 1;
 
-/// Names a hash of a [`HashGraph`] by the line that is its input.
+/// Names a hash of a [`HashGraph`] by its level and the line that is its input. It is one word, also as an `Option`,
+/// because a copy of two would stall after their separate stores.
 #[derive(Clone, Copy)]
-pub struct HashId {
-    level: u32,
-    line: u32,
+pub struct HashId(NonZeroU64);
+
+impl HashId {
+    #[inline]
+    fn new(level: u32, line: usize) -> Self {
+        Self(NonZeroU64::MIN | u64::from(level) << 1 | (line as u64) << 32)
+    }
+
+    #[inline]
+    fn level(self) -> u32 {
+        self.0.get() as u32 >> 1
+    }
+
+    #[inline]
+    fn line(self) -> u32 {
+        (self.0.get() >> 32) as u32
+    }
 }
 
 /// Lines with deferred hashes, each of which reads one line and fills half of another.
@@ -61,26 +78,30 @@ struct HashTask {
 impl HashGraph {
     pub fn add_known(&mut self, hash: Hash) -> HashId {
         self.lines.push([hash.0; 2]);
-        HashId { level: KNOWN_LEVEL, line: self.lines.len() as u32 - 1 }
+        HashId::new(KNOWN_LEVEL, self.lines.len() - 1)
     }
 
     /// Replaces the halves of `line` for which `inputs` has a hash, and names [`hash_branch`] of the result.
-    #[inline]
-    pub fn add_branch(&mut self, line: usize, inputs: [Option<HashId>; 2]) -> HashId {
-        let mut input_level = LEAF_LEVEL;
-        for (half, input) in inputs.into_iter().enumerate() {
-            let Some(HashId { level, line: input_line }) = input else { continue };
-            if level == KNOWN_LEVEL {
-                self.lines[line][half] = self.lines[input_line as usize][0];
-                continue;
-            }
-            if self.tasks.len() <= level as usize {
-                self.tasks.resize_with(level as usize + 1, Vec::new);
-            }
-            self.tasks[level as usize].push(HashTask { input_line, output_half_line: (2 * line + half) as u32 });
-            input_level = input_level.max(level);
+    #[inline(always)]
+    pub fn add_branch(&mut self, line: usize, [left, right]: [Option<HashId>; 2]) -> HashId {
+        let left_level = left.map_or(KNOWN_LEVEL, |input| self.add_input(2 * line, input));
+        let right_level = right.map_or(KNOWN_LEVEL, |input| self.add_input(2 * line + 1, input));
+        HashId::new(LEAF_LEVEL.max(left_level).max(right_level) + 1, line)
+    }
+
+    /// Makes `input` fill `half_line`, and returns its level.
+    #[inline(always)]
+    fn add_input(&mut self, half_line: usize, input: HashId) -> u32 {
+        let level = input.level();
+        if level == KNOWN_LEVEL {
+            self.lines.as_flattened_mut()[half_line] = self.lines[input.line() as usize][0];
+            return level;
         }
-        HashId { level: input_level + 1, line: line as u32 }
+        if self.tasks.len() <= level as usize {
+            self.tasks.resize_with(level as usize + 1, Vec::new);
+        }
+        self.tasks[level as usize].push(HashTask { input_line: input.line(), output_half_line: half_line as u32 });
+        level
     }
 
     /// Appends a line for each of the sorted `entries`, which are at least one and share their first `depth` bits, and
@@ -88,18 +109,24 @@ impl HashGraph {
     pub fn add_entries(&mut self, entries: &[Entry], depth: usize) -> HashId {
         let first_line = self.lines.len();
         self.lines.extend(entries.iter().map(|(key, value)| [key.0, value.0]));
-        self.add_subtree(entries, first_line, depth)
+        self.add_subtree(entries, first_line, depth).expect("there is an entry")
     }
 
-    fn add_subtree(&mut self, entries: &[Entry], first_line: usize, depth: usize) -> HashId {
-        if entries.len() == 1 {
-            return HashId { level: LEAF_LEVEL, line: first_line as u32 };
+    #[inline(always)]
+    fn add_subtree(&mut self, entries: &[Entry], first_line: usize, depth: usize) -> Option<HashId> {
+        match entries.len() {
+            0 => None,
+            1 => Some(HashId::new(LEAF_LEVEL, first_line)),
+            _ => Some(self.add_halves(entries, first_line, depth)),
         }
+    }
+
+    fn add_halves(&mut self, entries: &[Entry], first_line: usize, depth: usize) -> HashId {
         let (left, right) = split_entries(entries, depth);
-        let inputs = [(left, first_line), (right, first_line + left.len())]
-            .map(|(half, first_line)| (!half.is_empty()).then(|| self.add_subtree(half, first_line, depth + 1)));
+        let left_hash = self.add_subtree(left, first_line, depth + 1);
+        let right_hash = self.add_subtree(right, first_line + left.len(), depth + 1);
         self.lines.push(Line::default());
-        self.add_branch(self.lines.len() - 1, inputs)
+        self.add_branch(self.lines.len() - 1, [left_hash, right_hash])
     }
 
     /// Computes every deferred hash, and returns the value of `root`.

@@ -69,12 +69,21 @@ impl Extent {
 pub struct Children(pub [NodeRef; BRANCH_WIDTH]);
 
 impl Children {
+    /// Reads the first lines of a branch.
+    #[inline]
+    pub fn from_lines([extents, versions]: &[StoredLine; FIRST_HASH_LINE]) -> Self {
+        let read_child =
+            |index| NodeRef { extent: Extent(extents.load_word(index)), created_in: versions.load_word(index) };
+        Self(std::array::from_fn(read_child))
+    }
+
     /// Returns the lines of a branch before [`FIRST_HASH_LINE`].
     pub fn to_lines(self) -> [Line; FIRST_HASH_LINE] {
         [pack_words(self.0.map(|child| child.extent.0)), pack_words(self.0.map(|child| child.created_in))]
     }
 
     /// Returns whether the `width` children from `first_child` have more than one entry in total.
+    #[inline]
     pub fn has_multiple_entries(&self, first_child: usize, width: usize) -> bool {
         self.0[first_child..first_child + width].iter().map(|child| child.extent.estimate_entry_count()).sum::<usize>()
             > 1
@@ -89,10 +98,7 @@ impl Children {
 impl Arena {
     /// Returns the children of `branch`.
     pub fn read_children(&self, branch: Extent) -> Children {
-        let lines = self.get_lines(branch);
-        let read_child =
-            |index| NodeRef { extent: Extent(lines[0].load_word(index)), created_in: lines[1].load_word(index) };
-        Children(std::array::from_fn(read_child))
+        Children::from_lines(self.get_lines(branch).first_chunk().expect("a branch has lines"))
     }
 
     /// Returns the child of `branch`, which is at `depth`, on the path of `key`.
@@ -210,12 +216,19 @@ pub fn split_entries(entries: &[Entry], depth: usize) -> (&[Entry], &[Entry]) {
 }
 
 /// Splits sorted `entries`, whose keys share their first `depth` bits, by the child of the branch at that depth.
-pub fn group_by_child(mut entries: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
+pub fn group_by_child(entries: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
     let mut groups = [&entries[..0]; BRANCH_WIDTH];
-    while let Some((first_key, _)) = entries.first() {
-        let child_index = get_child_index(first_key, depth);
-        let group_length = entries.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
-        (groups[child_index], entries) = entries.split_at(group_length);
-    }
+    iter_child_groups(entries, depth).for_each(|(child_index, group)| groups[child_index] = group);
     groups
+}
+
+/// Like [`group_by_child`], for only the children that have entries, each with its index.
+#[inline]
+pub fn iter_child_groups(mut entries: &[Entry], depth: usize) -> impl Iterator<Item = (usize, &[Entry])> {
+    std::iter::from_fn(move || {
+        let ((first_key, _), others) = entries.split_first()?;
+        let child_index = get_child_index(first_key, depth);
+        let group_length = 1 + others.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
+        Some((child_index, entries.split_off(..group_length)?))
+    })
 }

@@ -14,7 +14,7 @@ use super::arena::{Arena, Extent, Line, StoredLine};
 use super::hashing::{HashGraph, HashId};
 use super::node::{
     BRANCH_BITS, BRANCH_LINES, BRANCH_WIDTH, Children, Entry, FIRST_HASH_LINE, MAX_BUCKET_ENTRIES, NodeRef, Subtree,
-    get_child_index, get_hash_index, group_by_child, list_stub_keys,
+    get_child_index, get_hash_index, group_by_child, iter_child_groups, list_stub_keys,
 };
 use super::node_cache::MAX_EXPANSION_UTILIZATION;
 use super::prefix::KeyPrefix;
@@ -139,6 +139,33 @@ struct NewSubtree {
     hash: HashId,
 }
 
+/// The children of a new branch, and what is staged of those that have changed.
+#[derive(Default)]
+struct NewChildren {
+    children: Children,
+    /// A bit for each child that has changed. Only those have an element of `hashes` or of `staged_indexes`.
+    changed_mask: u8,
+    hashes: [Option<HashId>; BRANCH_WIDTH],
+    staged_indexes: [Option<u32>; BRANCH_WIDTH],
+}
+
+impl NewChildren {
+    #[inline]
+    fn new(children: Children) -> Self {
+        Self { children, ..Self::default() }
+    }
+
+    #[inline]
+    fn replace_child(&mut self, index: usize, NewSubtree { node, staged_index, hash }: NewSubtree) {
+        self.changed_mask |= 1 << index;
+        (self.children.0[index], self.hashes[index], self.staged_indexes[index]) = (node, Some(hash), staged_index);
+    }
+
+    fn has_changed(&self, index: usize) -> bool {
+        self.hashes[index].is_some()
+    }
+}
+
 impl Updater<'_> {
     /// Applies `changes` and stores the new nodes. Nothing is staged before and after the call.
     fn update_subtree(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> Subtree {
@@ -175,6 +202,7 @@ impl Updater<'_> {
         Subtree { node: NodeRef { extent, ..root.node }, hash }
     }
 
+    #[inline]
     fn stage_node(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
         if node.extent.is_stub() {
             return self.stage_stub(node, depth, changes);
@@ -211,9 +239,10 @@ impl Updater<'_> {
     fn stage_stub(&mut self, node: NodeRef, depth: usize, changes: &[Entry]) -> NewSubtree {
         if node.extent.is_folded_branch() {
             self.effects.superseded.push(node);
-            let (mut children, lines) = self.context.arena.unfold_branch(node.extent);
-            let changed = self.update_children(&mut children, depth, changes);
-            return self.stage_parent(lines[FIRST_HASH_LINE..].iter().copied(), children, changed);
+            let (children, lines) = self.context.arena.unfold_branch(node.extent);
+            let mut children = NewChildren::new(children);
+            self.update_children(&mut children, depth, changes);
+            return self.stage_parent(lines[FIRST_HASH_LINE..].iter().copied(), &mut children);
         }
         let entries = self.read_changed_entries(depth, changes);
         let subtree = self.stage_stored_entries(&entries, depth, changes);
@@ -221,20 +250,13 @@ impl Updater<'_> {
         subtree
     }
 
-    /// Applies the changes in `groups` to the wide stubs among the `children` of a branch at `depth`. Each child that one
+    /// Applies those of `changes` that are in the wide stubs among the `children` of a branch at `depth`. Each child that one
     /// of those stubs spans is then a node of its own.
     #[cold]
-    fn stage_wide_stubs(
-        &mut self,
-        children: &Children,
-        depth: usize,
-        changes: &[Entry],
-    ) -> [Option<NewSubtree>; BRANCH_WIDTH] {
-        let mut changed = [None; BRANCH_WIDTH];
-        for (key, _) in changes {
-            let child_index = get_child_index(key, depth);
-            let width = children.0[child_index].extent.get_width();
-            if width == 1 || changed[child_index].is_some() {
+    fn stage_wide_stubs(&mut self, children: &mut NewChildren, depth: usize, changes: &[Entry]) {
+        for (child_index, group) in iter_child_groups(changes, depth) {
+            let (key, width) = (&group[0].0, children.children.0[child_index].extent.get_width());
+            if width == 1 {
                 continue;
             }
             let stub_depth = depth + BRANCH_BITS - width.ilog2() as usize;
@@ -242,12 +264,11 @@ impl Updater<'_> {
             let entries = self.read_changed_entries(stub_depth, changes);
             let (entry_groups, change_groups) = (group_by_child(&entries, depth), group_by_child(changes, depth));
             for index in (child_index / width * width..).take(width) {
-                changed[index] =
-                    Some(self.stage_stored_entries(entry_groups[index], depth + BRANCH_BITS, change_groups[index]));
+                let child = self.stage_stored_entries(entry_groups[index], depth + BRANCH_BITS, change_groups[index]);
+                children.replace_child(index, child);
             }
             self.staging.merged_entries = entries;
         }
-        changed
     }
 
     /// Returns the stored entries of the subtree at `depth` that has `changes`, after those.
@@ -280,101 +301,96 @@ impl Updater<'_> {
         if entries.len() <= MAX_BUCKET_ENTRIES {
             return self.stage_entries(entries, depth);
         }
-        let (entries, changes) = (group_by_child(entries, depth), group_by_child(changes, depth));
-        let changed: [_; BRANCH_WIDTH] = std::array::from_fn(|index| {
-            (!entries[index].is_empty())
-                .then(|| self.stage_changed_paths(entries[index], depth + BRANCH_BITS, changes[index]))
-        });
-        let children = Children(changed.map(|child| child.map_or(NodeRef::default(), |child| child.node)));
-        self.stage_parent(std::iter::empty(), children, changed)
+        let (change_groups, mut children) = (group_by_child(changes, depth), NewChildren::default());
+        for (index, group) in iter_child_groups(entries, depth) {
+            children.replace_child(index, self.stage_changed_paths(group, depth + BRANCH_BITS, change_groups[index]));
+        }
+        self.stage_parent(std::iter::empty(), &mut children)
     }
 
     /// Applies `changes` to `old_branch`, which may be the empty subtree.
     fn stage_branch(&mut self, old_branch: Extent, depth: usize, changes: &[Entry]) -> NewSubtree {
-        let arena = self.context.arena;
-        let mut children = if old_branch.is_branch() { arena.read_children(old_branch) } else { Children::default() };
-        let changed = self.update_children(&mut children, depth, changes);
-        let old_hashes = arena.get_lines(old_branch).iter().skip(FIRST_HASH_LINE).map(StoredLine::load);
-        self.stage_parent(old_hashes, children, changed)
+        let old_lines = self.context.arena.get_lines(old_branch);
+        let mut children =
+            NewChildren::new(old_lines.first_chunk().map_or_else(Children::default, Children::from_lines));
+        self.update_children(&mut children, depth, changes);
+        let old_hashes = old_lines.get(FIRST_HASH_LINE..).unwrap_or_default().iter().map(StoredLine::load);
+        self.stage_parent(old_hashes, &mut children)
     }
 
-    /// Stages a branch with `children`. `old_hashes` are the lines of hashes of the branch that it replaces, if any.
-    #[inline]
-    fn stage_parent(
-        &mut self,
-        mut old_hashes: impl Iterator<Item = Line>,
-        children: Children,
-        changed: [Option<NewSubtree>; BRANCH_WIDTH],
-    ) -> NewSubtree {
+    /// Stages a branch with `new`. `old_hashes` are the lines of hashes of the branch that it replaces, if any.
+    #[inline(always)]
+    fn stage_parent(&mut self, mut old_hashes: impl Iterator<Item = Line>, new: &mut NewChildren) -> NewSubtree {
+        let children = &new.children;
         if !children.has_multiple_entries(0, BRANCH_WIDTH) {
             // A single entry has the same hash at every depth, so its bucket replaces the branch.
             let Some(index) = children.find_occupied_child(0, BRANCH_WIDTH) else {
                 return self.wrap_allocated(Subtree::default());
             };
-            return changed[index].unwrap_or_else(|| {
+            let hash = new.hashes[index].unwrap_or_else(|| {
                 let line = old_hashes.nth(get_hash_index(index, 1) / 2 - FIRST_HASH_LINE);
-                let hash = Hash::new(line.expect("an unchanged child had a parent")[index % 2]);
-                self.wrap_allocated(Subtree { node: children.0[index], hash })
+                self.staging.graph.add_known(Hash::new(line.expect("an unchanged child had a parent")[index % 2]))
             });
+            return NewSubtree { node: children.0[index], staged_index: new.staged_indexes[index], hash };
         }
         let Staging { graph, nodes, .. } = &mut self.staging;
         let first_line = graph.lines.len();
         graph.lines.extend(children.to_lines());
         graph.lines.extend(old_hashes);
         graph.lines.resize(first_line + BRANCH_LINES, Line::default());
-        for (child_index, child) in changed.iter().enumerate() {
-            if let Some(staged_index) = child.and_then(|child| child.staged_index) {
+        for child_index in iter_set_bits(new.changed_mask) {
+            if let Some(staged_index) = new.staged_indexes[child_index] {
                 nodes[staged_index as usize].parent = Some((first_line, child_index));
             }
         }
-        let hash = hash_children(graph, first_line, &children, changed.map(|child| Some(child?.hash)));
+        let hash = hash_children(graph, first_line, new);
         self.push_node(first_line, BRANCH_LINES, hash)
     }
 
-    /// Applies `changes` to the `children` of a branch at `depth`, and returns the children that changed.
-    fn update_children(
-        &mut self,
-        children: &mut Children,
-        depth: usize,
-        changes: &[Entry],
-    ) -> [Option<NewSubtree>; BRANCH_WIDTH] {
-        let groups = group_by_child(changes, depth);
-        let is_wide = |index: usize| children.0[index].extent.get_width() > 1;
-        let changed_indexes = (0..BRANCH_WIDTH).filter(|&index| !groups[index].is_empty());
-        let has_wide_stub = changed_indexes.clone().any(is_wide);
-        let (indexes, mut changed) = (changed_indexes.filter(|&index| !is_wide(index)), [None; BRANCH_WIDTH]);
-        if has_wide_stub {
+    /// Applies `changes` to the `children` of a branch at `depth`.
+    #[inline(always)]
+    fn update_children(&mut self, children: &mut NewChildren, depth: usize, changes: &[Entry]) {
+        let is_wide = |child: &NodeRef| child.extent.get_width() > 1;
+        if self.context.stored.is_some()
+            && iter_child_groups(changes, depth).any(|(index, _)| is_wide(&children.children.0[index]))
+        {
             // Not empty, so that no subtree below is finished apart from the staged ones.
             self.staging.graph.lines.push(Line::default());
-            changed = self.stage_wide_stubs(children, depth, changes);
+            self.stage_wide_stubs(children, depth, changes);
         }
-        let depth = depth + BRANCH_BITS;
         // A bucket that splits adds its own entries to the changes, and its siblings can be staged already.
-        if changes.len() <= self.max_staged_changes || !self.staging.graph.lines.is_empty() {
-            indexes.for_each(|index| changed[index] = Some(self.stage_node(children.0[index], depth, groups[index])));
-        } else {
-            let indexes = Vec::from_iter(indexes);
-            let subtrees = if !self.is_worth_parallelizing(children, depth, changes) {
-                indexes.iter().map(|&index| self.update_subtree(children.0[index], depth, groups[index])).collect()
-            } else {
-                let update_child =
-                    |&index: &usize| apply_changes(self.context, children.0[index], depth, groups[index]);
-                let (subtrees, effects): (Vec<_>, Vec<_>) = indexes.par_iter().map(update_child).unzip();
-                for UpdateEffects { superseded, allocated_line_count, error } in effects {
-                    self.effects.superseded.extend(superseded);
-                    self.effects.allocated_line_count += allocated_line_count;
-                    self.effects.error = self.effects.error.take().or(error);
-                }
-                subtrees
-            };
-            for (index, subtree) in indexes.into_iter().zip(subtrees) {
-                changed[index] = Some(self.wrap_allocated(subtree));
+        if changes.len() > self.max_staged_changes && self.staging.graph.lines.is_empty() {
+            return self.update_children_separately(children, depth, changes);
+        }
+        for (index, group) in iter_child_groups(changes, depth) {
+            if !children.has_changed(index) {
+                let child = self.stage_node(children.children.0[index], depth + BRANCH_BITS, group);
+                children.replace_child(index, child);
             }
         }
-        for (child, changed) in children.0.iter_mut().zip(&changed) {
-            *child = changed.map_or(*child, |changed| changed.node);
+    }
+
+    /// Like [`Self::update_children`], for more `changes` than are staged together. No changed child is a wide stub.
+    #[inline(never)]
+    fn update_children_separately(&mut self, new: &mut NewChildren, depth: usize, changes: &[Entry]) {
+        let (groups, children) = (Vec::from_iter(iter_child_groups(changes, depth)), new.children);
+        let depth = depth + BRANCH_BITS;
+        let subtrees = if !self.is_worth_parallelizing(&children, depth, changes) {
+            groups.iter().map(|&(index, group)| self.update_subtree(children.0[index], depth, group)).collect()
+        } else {
+            let update_child =
+                |&(index, group): &(usize, _)| apply_changes(self.context, children.0[index], depth, group);
+            let (subtrees, effects): (Vec<_>, Vec<_>) = groups.par_iter().map(update_child).unzip();
+            for UpdateEffects { superseded, allocated_line_count, error } in effects {
+                self.effects.superseded.extend(superseded);
+                self.effects.allocated_line_count += allocated_line_count;
+                self.effects.error = self.effects.error.take().or(error);
+            }
+            subtrees
+        };
+        for ((index, _), subtree) in groups.into_iter().zip(subtrees) {
+            new.replace_child(index, self.wrap_allocated(subtree));
         }
-        changed
     }
 
     /// Returns whether `changes` to `children`, which are at `child_depth`, take long enough for the rayon pool.
@@ -402,19 +418,24 @@ impl Updater<'_> {
     }
 }
 
-/// Returns the hash of the branch that is staged from `first_line`, given the `hashes` of its changed children.
-fn hash_children(
-    graph: &mut HashGraph,
-    first_line: usize,
-    children: &Children,
-    mut hashes: [Option<HashId>; BRANCH_WIDTH],
-) -> HashId {
-    for width in (0..BRANCH_BITS).map(|level| 1 << level) {
-        for left in (0..BRANCH_WIDTH).step_by(2 * width) {
+#[inline]
+fn iter_set_bits(mut mask: u8) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let index = (mask != 0).then(|| mask.trailing_zeros() as usize)?;
+        mask &= mask - 1;
+        Some(index)
+    })
+}
+
+/// Returns the hash of the branch that is staged from `first_line`. It overwrites the hashes of `new`.
+#[inline]
+fn hash_children(graph: &mut HashGraph, first_line: usize, new: &mut NewChildren) -> HashId {
+    let NewChildren { children, changed_mask, hashes, .. } = new;
+    // For each width, the children that start a span of twice that width.
+    for (width, left_mask) in [(1, 0x55), (2, 0x11), (4, 0x01)] {
+        *changed_mask = (*changed_mask | *changed_mask >> width) & left_mask;
+        for left in iter_set_bits(*changed_mask) {
             let inputs = [hashes[left], hashes[left + width]];
-            if inputs.iter().all(Option::is_none) {
-                continue;
-            }
             let line = first_line + get_hash_index(left, width) / 2;
             hashes[left] = Some(graph.add_branch(line, inputs));
             if !children.has_multiple_entries(left, 2 * width) {
