@@ -135,6 +135,6 @@ fn prepare_entries(network_id: NetworkId, entries: &mut [Entry]) {
     }
     let (transactions, hints, outputs) = pending;
     for (output, recovered) in outputs.into_iter().zip(UnrecoveredTransaction::recover_hinted(transactions, &hints)) {
-        **output = recovered.map(Arc::new).map_or(PreparedItem::Invalid, PreparedItem::Transaction);
+        **output = recovered.map_or(PreparedItem::Invalid, PreparedItem::Transaction);
     }
 }

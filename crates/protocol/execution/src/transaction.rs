@@ -204,20 +204,25 @@ impl UnrecoveredTransaction {
 
     /// Recovers the senders of `transactions` of any chains, and creates their hints.
     pub fn recover_all(transactions: Vec<Self>) -> impl Iterator<Item = Result<Transaction, TransactionError>> {
-        let results = recover_and_create_hints(&Self::list_signatures(&transactions));
-        let hashes = Self::compute_hashes(&transactions);
-        transactions.into_iter().zip(hashes).zip(results).map(|((transaction, hash), result)| {
+        let requests = Self::list_signatures(&transactions);
+        let transactions = Vec::from_iter(Self::convert_without_senders(transactions));
+        transactions.into_iter().zip(recover_and_create_hints(&requests)).map(|(transaction, result)| {
             let (sender, hint) = result.ok_or(TransactionError::InvalidSignature)?;
-            Ok(Transaction { signer_hint: hint.map(Arc::new), ..transaction.into_transaction(sender, hash) })
+            Ok(Transaction { sender, signer_hint: hint.map(Arc::new), ..transaction })
         })
     }
 
     /// Recovers the senders of `transactions`, faster if their untrusted `hints` are right.
-    pub(crate) fn recover_hinted(transactions: Vec<Self>, hints: &[Option<&SignerHint>]) -> Vec<Option<Transaction>> {
-        let senders = recover_with_hints(&Self::list_signatures(&transactions), hints);
-        let hashes = Self::compute_hashes(&transactions);
-        let parts = transactions.into_iter().zip(hashes).zip(senders);
-        parts.map(|((transaction, hash), sender)| Some(transaction.into_transaction(sender?, hash))).collect()
+    pub(crate) fn recover_hinted(
+        transactions: Vec<Self>,
+        hints: &[Option<&SignerHint>],
+    ) -> impl Iterator<Item = Option<Arc<Transaction>>> + use<> {
+        let requests = Self::list_signatures(&transactions);
+        let transactions = Vec::from_iter(Self::convert_without_senders(transactions));
+        let senders = recover_with_hints(&requests, hints);
+        let complete =
+            |(transaction, sender): (_, Option<_>)| Some(Arc::new(Transaction { sender: sender?, ..transaction }));
+        transactions.into_iter().zip(senders).map(complete)
     }
 
     fn list_signatures(transactions: &[Self]) -> Vec<(alloy_primitives::Signature, Hash)> {
@@ -231,8 +236,14 @@ impl UnrecoveredTransaction {
         transactions.iter().map(|Self { envelope, .. }| *envelope.signature()).zip(signing_hashes).collect()
     }
 
-    fn compute_hashes(transactions: &[Self]) -> Vec<Hash> {
-        compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|transaction| &transaction.raw[..])))
+    /// Runs before the recovery, which evicts the encodings from the CPU's cache.
+    fn convert_without_senders(transactions: Vec<Self>) -> impl Iterator<Item = Transaction> {
+        let hashes =
+            compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|transaction| &transaction.raw[..])));
+        transactions
+            .into_iter()
+            .zip(hashes)
+            .map(|(transaction, hash)| transaction.into_transaction(Address::ZERO, hash))
     }
 
     /// Trusts `sender`, which this node must have recovered from the same bytes before.

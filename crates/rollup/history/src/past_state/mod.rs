@@ -16,7 +16,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use interlane_execution::{BlockHeader, OverwrittenValues};
-use interlane_primitives::{ChainId, Hash};
+use interlane_primitives::{ChainId, Hash, prefetch_memory};
 use interlane_runtime::{Directory, Runtime};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -29,6 +29,9 @@ pub use self::reader::{MAX_PAST_READS, PastReader};
 use self::run::{BlockSpan, PARTIAL_SUFFIX, RUN_SUFFIX, Run, Summary};
 use crate::error::Result;
 use crate::index::MAX_BLOCK_NUMBER;
+
+/// In key order, each value is a cache miss. It is requested this many entries before its use.
+const PREFETCH_DISTANCE: usize = 16;
 
 /// Returns the run key of `key` at block 0. With its 88 bits, a lookup among a year's 2^41 values at the reference load
 /// matches another key with a probability of 2^-47. The seed is secret, so nobody can aim a collision.
@@ -163,7 +166,10 @@ impl StateHistory {
             newest_timestamp_ms,
             spans: join_spans(blocks.iter().map(|block| block.span)),
         };
-        let entries = entries.into_iter().map(|(key, value)| Ok((key, PackedValue::pack(value))));
+        let entries = entries.iter().enumerate().map(|(index, &(key, value))| {
+            entries.get(index + PREFETCH_DISTANCE).inspect(|(_, value)| prefetch_memory(*value));
+            Ok((key, PackedValue::pack(value)))
+        });
         let run = Run::create(&self.0.directory, summary, entries)?;
         *next_id += 1;
         let mut contents = self.0.contents.lock();

@@ -25,10 +25,12 @@ pub(super) struct PackedValue {
 impl PackedValue {
     pub fn pack(value: &Hash) -> Self {
         let (mut packed, mut length) = (Self::default(), 0);
-        for (index, &byte) in value.iter().enumerate() {
-            packed.bytes[length] = byte;
-            packed.mask |= u32::from(byte != 0) << index;
-            length += usize::from(byte != 0);
+        for (word_index, word) in value.as_chunks::<8>().0.iter().enumerate().filter(|(_, word)| **word != [0; 8]) {
+            for (index, &byte) in (8 * word_index..).zip(word) {
+                packed.bytes[length] = byte;
+                packed.mask |= u32::from(byte != 0) << index;
+                length += usize::from(byte != 0);
+            }
         }
         packed
     }
