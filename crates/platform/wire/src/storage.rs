@@ -2,14 +2,13 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    Batch, Bytes, ChainId, Hash, Hashable, Height, Manifest, NodeId, NodeSignature, Signed, hash_value,
+    Batch, Bytes, ChainId, Hash, Hashable, Height, Manifest, NodeSignature, Signed, hash_value,
 };
 
 crate::define_methods! {
     200: UploadBatches => NodeSignature,
     201: GetBatches => Vec<Option<Batch>>; max_elements = MAX_REQUESTED_BATCHES,
     202: ListUnexpiredBatches => BatchList,
-    203: ListPruningNodes => Vec<NodeId>,
     212: ListStoredSnapshots => Vec<Signed<SnapshotDescriptor>>,
     213: GetStoredSnapshotChunk => Bytes,
     215: ListOlderSnapshots => Vec<Signed<SnapshotDescriptor>>,
@@ -58,10 +57,6 @@ pub struct ListedBatch {
     /// The highest base height at which the batch can be ordered.
     pub last_height: Height,
 }
-
-/// Call: the storage nodes and validators that the node knows to delete old history, including itself if it does.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
-pub struct ListPruningNodes;
 
 /// Identifies one verifier's snapshot of a rollup, from an earlier release. Storage nodes do not interpret the chunks.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
