@@ -4,6 +4,7 @@
 
 #![cfg_attr(feature = "libfuzzer", no_main)]
 
+mod archive;
 mod decoders;
 mod proofs;
 mod snapshots;
@@ -17,7 +18,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 13] = [
+const TARGETS: [Target; 16] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -31,6 +32,9 @@ const TARGETS: [Target; 13] = [
     snapshots::STATE_CHUNKS,
     snapshots::QUEUE_CHUNKS,
     snapshots::CODE_PAGES,
+    archive::SEGMENTS,
+    archive::BASE_FRAMES,
+    archive::MANIFESTS_AND_LOCATIONS,
 ];
 
 #[cfg(feature = "libfuzzer")]

@@ -10,7 +10,7 @@ use interlane_handovers::Handovers;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{
     BlockRef, Genesis, Header, Height, NodeGroup, NodeId, Registry, UnsupportedRules, ValidatorEpoch,
-    get_fault_tolerance, get_quorum,
+    get_fault_tolerance,
 };
 use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
@@ -243,16 +243,6 @@ impl BaseClient {
         }
         headers.truncate(count);
         Ok(headers)
-    }
-
-    /// Returns whether the first 2f+1 validators to answer have all pruned nothing.
-    pub async fn is_unpruned(&self) -> bool {
-        let call_validator = |&validator| self.network().call(validator, &GetBaseStatus, CALL_TIMEOUT);
-        let validators = self.get_validators();
-        let answers = FuturesUnordered::from_iter(validators.iter().map(call_validator));
-        let quorum = get_quorum(validators.len());
-        let statuses = answers.filter_map(|answer| std::future::ready(answer.ok())).take(quorum);
-        statuses.filter(|status| std::future::ready(status.earliest_height == 0)).count().await == quorum
     }
 
     /// Sends `request` to one validator after another, until `verify` accepts an answer.

@@ -69,12 +69,21 @@ impl Extent {
 pub struct Children(pub [NodeRef; BRANCH_WIDTH]);
 
 impl Children {
+    /// Reads the first lines of a branch.
+    #[inline]
+    pub fn from_lines([extents, versions]: &[StoredLine; FIRST_HASH_LINE]) -> Self {
+        let read_child =
+            |index| NodeRef { extent: Extent(extents.load_word(index)), created_in: versions.load_word(index) };
+        Self(std::array::from_fn(read_child))
+    }
+
     /// Returns the lines of a branch before [`FIRST_HASH_LINE`].
     pub fn to_lines(self) -> [Line; FIRST_HASH_LINE] {
         [pack_words(self.0.map(|child| child.extent.0)), pack_words(self.0.map(|child| child.created_in))]
     }
 
     /// Returns whether the `width` children from `first_child` have more than one entry in total.
+    #[inline]
     pub fn has_multiple_entries(&self, first_child: usize, width: usize) -> bool {
         self.0[first_child..first_child + width].iter().map(|child| child.extent.estimate_entry_count()).sum::<usize>()
             > 1
@@ -89,10 +98,7 @@ impl Children {
 impl Arena {
     /// Returns the children of `branch`.
     pub fn read_children(&self, branch: Extent) -> Children {
-        let lines = self.get_lines(branch);
-        let read_child =
-            |index| NodeRef { extent: Extent(lines[0].load_word(index)), created_in: lines[1].load_word(index) };
-        Children(std::array::from_fn(read_child))
+        Children::from_lines(self.get_lines(branch).first_chunk().expect("a branch has lines"))
     }
 
     /// Returns the child of `branch`, which is at `depth`, on the path of `key`.
@@ -121,6 +127,19 @@ impl Arena {
         self.get_lines(bucket).iter().map(|line| line.load().map(Hash::new).into())
     }
 
+    /// Returns the value of `key` in `node`, which is not a branch, or `None` for a stub.
+    #[inline]
+    pub fn find_value(&self, node: Extent, key: &Hash) -> Option<Hash> {
+        if node.is_stub() {
+            return None;
+        }
+        let first_word = u64::from_ne_bytes(*key.first_chunk().expect("a key has 32 bytes"));
+        let mut candidates = self.get_lines(node).iter().filter(|line| line.load_word(0) == first_word);
+        Some(
+            candidates.find_map(|line| Some(line.load()).filter(|line| line[0] == key.0)).unwrap_or_default()[1].into(),
+        )
+    }
+
     /// Returns a new node with the lines of `node`. A branch gets `children`, which have the same entries as its own.
     pub fn copy_node(&self, node: Extent, children: Option<Children>) -> Extent {
         let mut copy = node;
@@ -141,35 +160,38 @@ impl Arena {
     }
 
     /// Walks the paths of `keys` from `node` one level at a time, so that their cache misses overlap. Returns the
-    /// keys whose paths end in a stub.
+    /// first node on each path that is not a branch.
     pub fn prefetch_paths<'a>(
         &self,
         node: Extent,
         mut depth: usize,
         keys: impl Iterator<Item = &'a Hash>,
         branch_line_count: usize,
-    ) -> Vec<Hash> {
+    ) -> Vec<Extent> {
+        let mut cursors = Vec::from_iter(keys.enumerate());
+        let mut nodes = vec![node; cursors.len()];
         if !node.is_branch() {
-            return if node.is_stub() { keys.copied().collect() } else { Vec::new() };
+            return nodes;
         }
-        let mut missing_keys = Vec::new();
-        let mut cursors: Vec<_> = keys.map(|key| (key, node)).collect();
         while !cursors.is_empty() {
             // A loop of its own, in which no jump depends on a load that can miss.
-            cursors.iter_mut().for_each(|(key, node)| *node = self.find_child(*node, key, depth));
+            cursors.iter().for_each(|&(index, key)| nodes[index] = self.find_child(nodes[index], key, depth));
             let mut previous = Extent::default();
-            cursors.retain(|&(key, node)| {
-                if node.is_stub() {
-                    missing_keys.push(*key);
-                } else if std::mem::replace(&mut previous, node) != node {
-                    self.prefetch_node(node, branch_line_count);
+            cursors.retain(|&(index, _)| {
+                if std::mem::replace(&mut previous, nodes[index]) != nodes[index] {
+                    self.prefetch_node(nodes[index], branch_line_count);
                 }
-                node.is_branch()
+                nodes[index].is_branch()
             });
             depth += BRANCH_BITS;
         }
-        missing_keys
+        nodes
     }
+}
+
+/// Returns those of `keys` whose element of `nodes` is a stub.
+pub fn list_stub_keys<'a>(nodes: &[Extent], keys: impl Iterator<Item = &'a Hash>) -> Vec<Hash> {
+    nodes.iter().zip(keys).filter(|(node, _)| node.is_stub()).map(|(_, key)| *key).collect()
 }
 
 /// Returns the half line of a branch that holds the hash of the aligned span of `width` children with `child_index`.
@@ -194,12 +216,19 @@ pub fn split_entries(entries: &[Entry], depth: usize) -> (&[Entry], &[Entry]) {
 }
 
 /// Splits sorted `entries`, whose keys share their first `depth` bits, by the child of the branch at that depth.
-pub fn group_by_child(mut entries: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
+pub fn group_by_child(entries: &[Entry], depth: usize) -> [&[Entry]; BRANCH_WIDTH] {
     let mut groups = [&entries[..0]; BRANCH_WIDTH];
-    while let Some((first_key, _)) = entries.first() {
-        let child_index = get_child_index(first_key, depth);
-        let group_length = entries.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
-        (groups[child_index], entries) = entries.split_at(group_length);
-    }
+    iter_child_groups(entries, depth).for_each(|(child_index, group)| groups[child_index] = group);
     groups
+}
+
+/// Like [`group_by_child`], for only the children that have entries, each with its index.
+#[inline]
+pub fn iter_child_groups(mut entries: &[Entry], depth: usize) -> impl Iterator<Item = (usize, &[Entry])> {
+    std::iter::from_fn(move || {
+        let ((first_key, _), others) = entries.split_first()?;
+        let child_index = get_child_index(first_key, depth);
+        let group_length = 1 + others.partition_point(|(key, _)| get_child_index(key, depth) == child_index);
+        Some((child_index, entries.split_off(..group_length)?))
+    })
 }
