@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
@@ -27,7 +28,11 @@ pub(crate) async fn maintain_snapshots(node: Arc<StorageNode>) {
             let (node, targets, chain) = (node.clone(), targets.clone(), spec.id);
             tasks.entry(chain).or_insert_with(|| {
                 node.runtime().clone().spawn(async move {
-                    futures::join!(copy_snapshots(&node, index, chain), pull_snapshots(&node, &targets, index, chain));
+                    let has_copy_failed = &AtomicBool::new(false);
+                    futures::join!(
+                        copy_snapshots(&node, index, chain, has_copy_failed),
+                        pull_snapshots(&node, &targets, index, chain, has_copy_failed)
+                    );
                 })
             });
         }
@@ -64,7 +69,7 @@ impl StorageNode {
 }
 
 /// Copies oldest first, because each then takes only its changes. It ends when the node leaves the chain's group.
-async fn copy_snapshots(node: &StorageNode, index: ChainIndex, chain: ChainId) {
+async fn copy_snapshots(node: &StorageNode, index: ChainIndex, chain: ChainId, has_failed: &AtomicBool) {
     while let Some(group) = node.find_snapshot_group(index) {
         node.runtime().sleep(CHECK_INTERVAL).await;
         let (Some(history), registry) = (node.get_history(), node.get_registry()) else { continue };
@@ -73,11 +78,14 @@ async fn copy_snapshots(node: &StorageNode, index: ChainIndex, chain: ChainId) {
         let peers =
             [registry.get_members(NodeGroup::Storage(group)), former, &registry.chains[usize::from(index.0)].verifiers]
                 .concat();
+        let mut is_complete = true;
         for &id in history.table.get_snapshots(index) {
             if let Err(error) = node.certified.copy_snapshot(node.client.light_client(), chain, id, &peers).await {
                 warn!(%chain, height = id.base_height, %error, "failed to copy a certified snapshot");
+                is_complete = false;
                 node.runtime().sleep(RETRY_DELAY).await;
             }
         }
+        has_failed.store(!is_complete, Ordering::Relaxed);
     }
 }

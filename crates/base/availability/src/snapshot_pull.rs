@@ -1,6 +1,7 @@
 //! Stores the snapshot of each chain of this node's groups at each snapshot height, from the chain's verifiers.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use interlane_follower::FetchError;
@@ -59,7 +60,13 @@ async fn fetch_target(node: &StorageNode, registry: &Registry, height: Height) -
 }
 
 /// Ends when the node leaves the chain's group.
-pub(crate) async fn pull_snapshots(node: &StorageNode, targets: &Targets, index: ChainIndex, chain: ChainId) {
+pub(crate) async fn pull_snapshots(
+    node: &StorageNode,
+    targets: &Targets,
+    index: ChainIndex,
+    chain: ChainId,
+    has_copy_failed: &AtomicBool,
+) {
     let runtime = node.runtime();
     let (mut target, mut retry_delay, mut next_attempt_at) = (None::<Arc<Target>>, RETRY_DELAYS.0, runtime.now());
     // The durations of the last two pulls, in base blocks.
@@ -89,7 +96,10 @@ pub(crate) async fn pull_snapshots(node: &StorageNode, targets: &Targets, index:
             failure_count = 0;
             continue;
         };
-        if runtime.now() < next_attempt_at {
+        // The verifiers have the changes only since the last certified snapshot.
+        let is_copying = previous.is_some_and(|id| !node.certified.holds_snapshot(chain, &id))
+            && !has_copy_failed.load(Ordering::Relaxed);
+        if is_copying || runtime.now() < next_attempt_at {
             continue;
         }
         let (start_height, known) = (node.get_head_height(), node.certified.list_snapshots(chain));

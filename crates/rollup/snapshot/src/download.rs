@@ -26,7 +26,8 @@ use crate::parts::{MAX_RECEIPT_PAGES, RECEIPT_PAGE_BYTES};
 use crate::queue_chunk::{QueuePart, iter_segments};
 use crate::sources::{IDLE_TIMEOUT, list_routes};
 use crate::{
-    Manifest, QueueChunk, SnapshotError, Sources, VerifiedManifest, verify_codes, verify_receipts, verify_state_chunk,
+    ChunkCache, Manifest, QueueChunk, SnapshotError, Sources, VerifiedManifest, verify_codes, verify_receipts,
+    verify_state_chunk,
 };
 
 /// Chunks that a download requests or holds at one time. Each takes about 8 MB, and at most 32.
@@ -223,21 +224,39 @@ pub fn download_snapshot(
     sources: Arc<Sources>,
     manifest: Arc<VerifiedManifest>,
 ) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
+    resume_download(sources, manifest, None)
+}
+
+/// Like [`download_snapshot`]. It takes what it can from `cache`, and adds each state chunk to it.
+pub fn resume_download(
+    sources: Arc<Sources>,
+    manifest: Arc<VerifiedManifest>,
+    cache: Option<ChunkCache>,
+) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
     let (receipt_sources, header) = (sources.clone(), *manifest.header());
     let receipts =
         stream::once(async move { receipt_sources.fetch_receipts(header).await.map(SnapshotItem::Receipts) });
     // The small parts come first, so that a source which lacks them wastes no long download.
-    receipts.chain(download_queues(sources.clone(), manifest.clone())).chain(download_state(sources, &manifest)).boxed()
+    receipts
+        .chain(download_queues(sources.clone(), manifest.clone()))
+        .chain(download_state(sources, &manifest, cache))
+        .boxed()
 }
 
 fn download_state(
     sources: Arc<Sources>,
     manifest: &VerifiedManifest,
+    cache: Option<ChunkCache>,
 ) -> BoxStream<'static, Result<SnapshotItem, SnapshotError>> {
-    let shared = sources.clone();
+    let (shared, block_number) = (sources.clone(), manifest.header().number);
     let fetch_chunk = move |(prefix, hash)| {
-        let sources = shared.clone();
-        async move { sources.fetch_state_chunk(prefix, hash, None).await }
+        let (sources, cache) = (shared.clone(), cache.clone());
+        async move {
+            match cache {
+                Some(cache) => cache.fetch_chunk(&sources, block_number, prefix, hash).await,
+                None => sources.fetch_state_chunk(prefix, hash, None).await,
+            }
+        }
     };
     let chunks = run_ahead(
         sources.runtime().clone(),

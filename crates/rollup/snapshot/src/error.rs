@@ -38,6 +38,10 @@ pub enum SnapshotError {
     InvalidCode(Hash),
     #[error("the receipts are not those of block {0}")]
     InvalidReceipts(u64),
+    #[error(
+        "the transfer of block {block_number} is slow, and too few verifiers have that block to exclude faulty sources"
+    )]
+    DoubtfulSources { block_number: u64 },
     #[error("no node has a snapshot of chain {chain} at block {block_number}")]
     NoSource { chain: ChainId, block_number: u64 },
 }

@@ -14,6 +14,7 @@
 //! stored, and a faulty source costs only time. A rollup node serves an [`Export`], and loads through an [`Import`]. A
 //! storage node keeps a [`SnapshotStore`]. `journal/decisions/certified-snapshots.md` has the alternatives.
 
+mod chunk_cache;
 mod download;
 mod error;
 mod export;
@@ -25,7 +26,10 @@ mod server;
 mod sources;
 mod store;
 
-pub use download::{ProvedManifest, SnapshotItem, download_snapshot, fetch_manifests, fetch_proved_manifests};
+pub use chunk_cache::ChunkCache;
+pub use download::{
+    ProvedManifest, SnapshotItem, download_snapshot, fetch_manifests, fetch_proved_manifests, resume_download,
+};
 pub use error::SnapshotError;
 pub use export::Export;
 pub use import::{Import, LoadedSnapshot};

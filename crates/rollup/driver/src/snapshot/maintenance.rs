@@ -1,4 +1,4 @@
-//! Releases the exports that nobody needs, and the recorded changes that the storage nodes have.
+//! Releases the exports that nobody needs, the chunks of finished downloads, and the recorded changes that the storage nodes have.
 
 use std::sync::Arc;
 
@@ -26,6 +26,7 @@ pub(crate) async fn maintain_exports(node: Arc<Node>) {
             if handle.check_ready().is_err() {
                 continue;
             }
+            handle.services().snapshots.clear_chunk_cache().await;
             let is_recorded = handle.tracker().is_verifier()
                 && context.base.get_head().header.rules.version.has(Feature::CertifiedHistory);
             let store = handle.tracker().store().clone();

@@ -8,6 +8,7 @@ mod offers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use interlane_network::PeerPermits;
 use interlane_primitives::NodeId;
@@ -33,6 +34,8 @@ pub(crate) struct SnapshotService {
     exports: Mutex<Exports>,
     /// How often the snapshot that a peer has offered could not be loaded, or was slower than another.
     failure_counts: Mutex<BTreeMap<NodeId, u32>>,
+    /// Whether a load has failed on the disk, after which downloads keep no chunks.
+    is_cache_disabled: AtomicBool,
 }
 
 impl SnapshotService {
@@ -51,6 +54,7 @@ impl SnapshotService {
             export_permits,
             exports: Mutex::default(),
             failure_counts: Mutex::default(),
+            is_cache_disabled: false.into(),
         }
     }
 }

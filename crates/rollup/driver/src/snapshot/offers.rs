@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, join, select_all};
 use futures::{FutureExt, StreamExt};
 use interlane_primitives::{ChainIndex, Feature, NodeGroup, NodeId, QueueId, SnapshotId};
 use interlane_snapshot::{
-    Import, ProvedManifest, Sources, download_snapshot, fetch_proved_manifests, find_credible_start,
+    ChunkCache, Import, ProvedManifest, Sources, fetch_proved_manifests, find_credible_start, resume_download,
 };
 use interlane_wire::snapshot::ManifestSelector;
 use tracing::warn;
@@ -22,6 +22,9 @@ use crate::chain::{MAX_CHAIN_LAG, RETRY_DELAY};
 const MEASURED_TIMEOUT_COUNT: u32 = 15;
 /// A download is slow if it needs more than this many further measurements at its rate.
 const MAX_REMAINING_MEASUREMENTS: f64 = 8.0;
+
+/// A smaller state is downloaded again in seconds, and is not written twice.
+const MIN_CACHED_CHUNK_COUNT: usize = 4;
 
 /// A snapshot that may be loaded.
 #[derive(Clone)]
@@ -163,14 +166,29 @@ impl SnapshotService {
         None
     }
 
+    fn open_chunk_cache(&self) -> Option<ChunkCache> {
+        ChunkCache::new(&self.node.runtime, self.chain.id()).ok().filter(|_| !self.is_cache_disabled.load(Relaxed))
+    }
+
+    /// Deletes what downloads have kept.
+    pub(super) async fn clear_chunk_cache(&self) {
+        let (runtime, chain) = (self.node.runtime.clone(), self.chain.id());
+        if let Err(error) = self.node.runtime.run_blocking(move || ChunkCache::new(&runtime, chain)?.clear()).await {
+            warn!(%chain, %error, "failed to delete the chunks of a download");
+        }
+    }
+
     fn start_download(
         &self,
         SnapshotOffer { proved: ProvedManifest { manifest, proof }, peer, .. }: SnapshotOffer,
+        is_resumable: bool,
     ) -> Download<'_> {
         let sources = Arc::new(Sources::new(&self.node.network, manifest.commitment(), &self.list_sources()));
         let (item_count, expected_count) = (Arc::new(AtomicUsize::new(0)), manifest.count_min_items());
         let counter = item_count.clone();
-        let items = download_snapshot(sources, manifest.clone()).inspect(move |_| _ = counter.fetch_add(1, Relaxed));
+        let is_cached = is_resumable && manifest.iter_chunks().count() >= MIN_CACHED_CHUNK_COUNT;
+        let items = resume_download(sources, manifest.clone(), self.open_chunk_cache().filter(|_| is_cached))
+            .inspect(move |_| _ = counter.fetch_add(1, Relaxed));
         let result = Import::new(self.chain.store().clone(), manifest)
             .load_items(&self.node.runtime, items, proof.resume_height)
             .boxed();
@@ -182,7 +200,7 @@ impl SnapshotService {
     /// The only source of a snapshot can be slow on purpose. So a slow download continues beside that of another source, at
     /// doubling intervals, and the one that would end later is dropped.
     pub(crate) async fn load(&self, offer: &SnapshotOffer) -> Result<LoadedSnapshot, SnapshotError> {
-        let mut downloads = vec![self.start_download(offer.clone())];
+        let mut downloads = vec![self.start_download(offer.clone(), offer.search.is_some())];
         let Some((above_number, peer_timeout)) = offer.search else { return downloads.remove(0).result.await };
         let record_failure = |download: Download| *self.failure_counts.lock().entry(download.peer).or_default() += 1;
         let mut slow_count = 0u32;
@@ -193,6 +211,11 @@ impl SnapshotService {
                 Ok((Ok(snapshot), _)) => return Ok(snapshot),
                 Ok((Err(error), index)) => {
                     record_failure(downloads.remove(index));
+                    // The disk may have room for the state only once.
+                    if matches!(error, SnapshotError::Io(_) | SnapshotError::Storage(_)) {
+                        self.is_cache_disabled.store(true, Relaxed);
+                        self.clear_chunk_cache().await;
+                    }
                     if downloads.is_empty() {
                         return Err(error);
                     }
@@ -203,7 +226,7 @@ impl SnapshotService {
                         slow_count += 1;
                         if slow_count.is_power_of_two() {
                             let other = self.find_offer(above_number, peer_timeout, Some(downloads[0].peer)).await;
-                            downloads.extend(other.map(|offer| self.start_download(offer)));
+                            downloads.extend(other.map(|offer| self.start_download(offer, false)));
                         }
                     }
                     _ => {}

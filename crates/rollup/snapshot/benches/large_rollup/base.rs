@@ -132,8 +132,7 @@ impl Base {
         self.view.get_view().get_record(INDEX).expect("the view has all chains").input
     }
 
-    /// Makes each of `batches` one block of the rollup, and waits until they are finalized.
-    async fn order_batches(&mut self, batches: Vec<Batch>) -> Result<()> {
+    async fn upload_batches(&self, batches: Vec<Batch>) -> Result<AvailabilityCertificate> {
         let head = self.view.get_view().head().header.clone();
         let describe = |batch: &Batch| {
             let usage = Usage { bytes: batch.0.len() as u64, gas: 200_000 };
@@ -141,9 +140,13 @@ impl Base {
         };
         let expiry_height = head.height + self.keys.genesis.parameters.certificate_lifetime;
         let manifest = Manifest { storage_group: 0, expiry_height, batches: batches.iter().map(describe).collect() };
-        let (batch_count, members) = (batches.len() as u16, &self.keys.genesis.registry.storage_groups[0]);
-        let certificate =
-            Arc::new(certify_batches(&self.sequencer, members, &UploadBatches { manifest, batches }).await?);
+        let members = &self.keys.genesis.registry.storage_groups[0];
+        Ok(certify_batches(&self.sequencer, members, &UploadBatches { manifest, batches }).await?)
+    }
+
+    /// Makes each of `batches` one block of the rollup, and waits until they are finalized.
+    async fn order_batches(&self, batches: Vec<Batch>) -> Result<()> {
+        let (batch_count, certificate) = (batches.len() as u16, Arc::new(self.upload_batches(batches).await?));
         for batch_index in 0..batch_count {
             let head = self.view.get_view().head().header.clone();
             let (key, entries) = (
@@ -171,14 +174,11 @@ impl Base {
     /// Orders blocks without a valid item, and returns their inputs.
     pub async fn order_empty_blocks(&mut self, count: u64) -> Result<Vec<BlockInput>> {
         let first_number = self.get_input_cursor().number;
-        let mut batches =
+        let batches =
             Vec::from_iter((first_number..first_number + count).map(|number| Batch(codec::encode(&number).into())));
-        // A storage node never deletes its newest segment, so the last batch gets its own.
-        let last_batch = batches.split_off(batches.len() - 1);
         self.prunable_digest = batches[batches.len() - 1].compute_hash();
         self.order_batches(batches).await?;
         self.prunable_height = self.view.get_view().finalized().header.height;
-        self.order_batches(last_batch).await?;
         let (mut reader, mut inputs) =
             (self.client.open_inputs(INDEX, first_number, self.get_input_cursor()).await?, Vec::new());
         while inputs.len() < count as usize {
@@ -187,7 +187,7 @@ impl Base {
         Ok(inputs)
     }
 
-    pub async fn order_payment(&mut self) -> Result<()> {
+    pub async fn order_payment(&self) -> Result<()> {
         let payment = UnsignedTransaction {
             chain: CHAIN,
             gas_limit: 200_000,
@@ -235,7 +235,9 @@ impl Base {
                 return Ok(first_height);
             }
             ensure!(Instant::now() < deadline, "nothing was pruned within {TIMEOUT:?}");
-            tokio::time::sleep(POLL_INTERVAL).await;
+            // A storage node never deletes its newest segment, so this starts another.
+            self.upload_batches(vec![Batch(format!("{:?}", Instant::now()).into())]).await?;
+            tokio::time::sleep(Duration::from_secs(1)).await;
         }
     }
 }

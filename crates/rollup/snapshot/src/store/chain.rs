@@ -82,8 +82,10 @@ pub(super) struct ChainSnapshots {
     pub codes: ChainCodes,
     /// In the order of their heights.
     holdings: Mutex<BTreeMap<SnapshotId, Holding>>,
-    /// Held while files are written or deleted. For each [`Transfer`], the chunks that it can resume from.
-    pub write_lock: Arc<tokio::sync::Mutex<[BTreeSet<Hash>; 2]>>,
+    /// For each [`Transfer`], the chunks that it can resume from.
+    pub resumable: Mutex<[BTreeSet<Hash>; 2]>,
+    /// Held while files are written or deleted.
+    pub write_lock: Arc<tokio::sync::Mutex<()>>,
 }
 
 fn format_record_name(id: &SnapshotId) -> String {
@@ -143,7 +145,14 @@ impl ChainSnapshots {
             );
         }
         let files = ContentFiles::new(directory.clone(), &file_names);
-        let opened = Self { directory, files, codes, holdings: holdings.into(), write_lock: Arc::default() };
+        let opened = Self {
+            directory,
+            files,
+            codes,
+            holdings: holdings.into(),
+            resumable: Mutex::default(),
+            write_lock: Arc::default(),
+        };
         opened.update_completeness();
         Ok(opened)
     }
@@ -238,13 +247,13 @@ impl ChainSnapshots {
         holdings.iter().filter(is_obsolete).map(|(id, _)| *id).collect()
     }
 
-    /// Deletes the snapshots `ids`, and all files that neither another snapshot nor `resumable` needs. The caller holds the write lock.
-    pub fn delete_snapshots(&self, ids: &[SnapshotId], resumable: &[BTreeSet<Hash>]) -> io::Result<()> {
+    /// Deletes the snapshots `ids`, and all files that neither another snapshot nor a transfer needs. The caller holds the write lock.
+    pub fn delete_snapshots(&self, ids: &[SnapshotId]) -> io::Result<()> {
         for id in ids {
             self.holdings.lock().remove(id);
             self.directory.remove_file(&format_record_name(id))?;
         }
-        let snapshots = self.select_snapshots(|_| true);
+        let (snapshots, resumable) = (self.select_snapshots(|_| true), self.resumable.lock().clone());
         let used_hashes = snapshots.iter().flat_map(|(snapshot, _)| snapshot.iter_hashes());
         self.files.delete_unused_files(used_hashes.chain(resumable.iter().flatten().copied()))
     }

@@ -150,7 +150,7 @@ impl SnapshotStore {
         if obsolete.is_empty() {
             return Ok(());
         }
-        self.network.runtime().run_blocking(move || snapshots.delete_snapshots(&obsolete, &guard[..])).await
+        self.network.runtime().run_blocking(move || snapshots.delete_snapshots(&obsolete).map(|()| drop(guard))).await
     }
 
     /// Reads every file in turn, forever. A snapshot with a damaged one is no longer held, until it is copied again.

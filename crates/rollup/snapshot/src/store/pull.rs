@@ -16,6 +16,7 @@ use tracing::{info, warn};
 use super::SnapshotStore;
 use super::chain::{SnapshotRecord, StoredSnapshot, Transfer};
 use super::transfer::SnapshotTransfer;
+use crate::sources::IDLE_TIMEOUT;
 use crate::{
     Manifest, ProvedManifest, QueueStarts, SnapshotError, Sources, VerifiedManifest, fetch_manifests,
     fetch_proved_manifests, find_credible_start,
@@ -23,7 +24,10 @@ use crate::{
 
 /// How long the other sources may take after the first manifest, and a consumer's sources after the producer's.
 const MANIFEST_GRACE_PERIOD: Duration = Duration::from_secs(1);
-const CONSUMER_ATTEMPT_COUNT: usize = 4;
+/// Requests, a grace period apart, for the manifests of enough verifiers, or for that of a consumer.
+const ATTEMPT_COUNT: u32 = 4;
+/// A pull ends after this time unless a correct verifier has its block. Faulty sources could prolong it at will.
+const SOURCE_CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// One chain at the height of a [`Target`].
 #[derive(Clone)]
@@ -37,6 +41,12 @@ pub struct ChainTarget {
     pub members: Vec<NodeId>,
     /// Every node that may have its snapshot.
     pub sources: Vec<NodeId>,
+}
+
+impl ChainTarget {
+    fn has_correct_source<T>(&self, offers: &[(NodeId, T)]) -> bool {
+        offers.iter().filter(|(peer, _)| self.verifiers.contains(peer)).count() >= self.credible_count
+    }
 }
 
 /// A finalized base height at which the chains get snapshots.
@@ -59,7 +69,15 @@ impl SnapshotStore {
     ) -> Result<SnapshotId, SnapshotError> {
         let own = &target.chains[&chain];
         let (ChainRecord { commitment, input, .. }, snapshots) = (own.record.record, self.open_chain(chain).await?);
-        let offers = fetch_manifests(&self.network, &own.sources, commitment, MANIFEST_GRACE_PERIOD).await;
+        let (runtime, mut offers) = (self.network.runtime(), Vec::new());
+        // A faulty verifier can answer first, with tiny chunks. The correct ones have the block after their next checkpoint.
+        for _ in 0..ATTEMPT_COUNT {
+            offers = fetch_manifests(&self.network, &own.sources, commitment, MANIFEST_GRACE_PERIOD).await;
+            if offers.is_empty() || own.has_correct_source(&offers) {
+                break;
+            }
+            runtime.sleep(MANIFEST_GRACE_PERIOD).await;
+        }
         let held = snapshots.select_snapshots(|id| id.block_number == commitment.block_number).into_iter();
         let plans =
             held.map(|(snapshot, _)| snapshot.manifest.clone()).chain(offers.iter().map(|(_, plan)| plan.clone()));
@@ -96,7 +114,21 @@ impl SnapshotStore {
         }
         let resume_height = if input.number == commitment.block_number { target.height + 1 } else { 0 };
         let proof = SnapshotProof { finality: target.finality.clone(), record: own.record.clone(), resume_height };
-        self.store_snapshot(Transfer::Pull, &plans, &starts, proof, target.height, &own.sources).await
+        let wait_for_doubtful_sources = async {
+            loop {
+                runtime.sleep(SOURCE_CHECK_INTERVAL).await;
+                if !own
+                    .has_correct_source(&fetch_manifests(&self.network, &own.verifiers, commitment, IDLE_TIMEOUT).await)
+                {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            result = self.store_snapshot(Transfer::Pull, &plans, &starts, proof, target.height, &own.sources) => result,
+            () = wait_for_doubtful_sources => Err(SnapshotError::DoubtfulSources { block_number: commitment.block_number }),
+        }
     }
 
     /// Stores the certified snapshot `id` of `chain` from `peers`, or those of its parts that are missing.
@@ -141,7 +173,7 @@ impl SnapshotStore {
             let Some(consumer) = target.chains.get(&queue.consumer).filter(|_| previous_start < leaf_count) else {
                 return (queue, previous_start.min(leaf_count));
             };
-            let deadline = self.network.runtime().now() + MANIFEST_GRACE_PERIOD * CONSUMER_ATTEMPT_COUNT as u32;
+            let deadline = self.network.runtime().now() + MANIFEST_GRACE_PERIOD * ATTEMPT_COUNT;
             loop {
                 let start = self.consumers.find_start(&self.network, plan, queue, consumer, &own.members).await;
                 if start.is_some() || self.network.runtime().now() >= deadline {
@@ -166,10 +198,11 @@ impl SnapshotStore {
     ) -> Result<SnapshotId, SnapshotError> {
         let (commitment, runtime) = (proof.record.record.commitment, self.network.runtime());
         let (snapshots, started_at) = (self.open_chain(commitment.chain).await?, runtime.now());
-        let (mut guard, shared) = (snapshots.write_lock.clone().lock_owned().await, snapshots.clone());
-        guard[kind as usize] = plans.iter().flat_map(|plan| plan.iter_chunks()).map(|(_, hash)| hash).collect();
+        let (guard, shared) = (snapshots.write_lock.clone().lock_owned().await, snapshots.clone());
+        let planned_hashes = plans.iter().flat_map(|plan| plan.iter_chunks()).map(|(_, hash)| hash);
+        snapshots.resumable.lock()[kind as usize] = planned_hashes.collect();
         // What earlier attempts have left of other blocks is deleted first, so that failures cannot fill the disk.
-        let mut guard = runtime.run_blocking(move || shared.delete_snapshots(&[], &guard[..]).map(|()| guard)).await?;
+        let guard = Arc::new(runtime.run_blocking(move || shared.delete_snapshots(&[]).map(|()| guard)).await?);
         let mut held = snapshots.select_snapshots(|_| true);
         let base_index = held.iter().position(|(held, _)| held.record.id.block_number <= commitment.block_number);
         let base = match base_index {
@@ -179,6 +212,7 @@ impl SnapshotStore {
         let start_transfer = |plan: &Arc<VerifiedManifest>| {
             Arc::new(SnapshotTransfer {
                 chain: snapshots.clone(),
+                _guard: guard.clone(),
                 sources: Sources::new(&self.network, &commitment, peers).with_pacer(self.pacer.clone()),
                 plan: plan.clone(),
                 base: base.clone(),
@@ -214,8 +248,8 @@ impl SnapshotStore {
         let snapshot = StoredSnapshot { record: SnapshotRecord { id, proof, queue_chunks, receipt_pages }, manifest };
         let insert_snapshot = move || {
             snapshots.insert_snapshot(snapshot)?;
-            guard[kind as usize].clear();
-            snapshots.delete_snapshots(&[], &guard[..])
+            snapshots.resumable.lock()[kind as usize].clear();
+            snapshots.delete_snapshots(&[]).map(|()| drop(guard))
         };
         runtime.run_blocking(insert_snapshot).await?;
         let duration = runtime.now() - started_at;

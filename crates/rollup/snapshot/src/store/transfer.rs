@@ -5,13 +5,13 @@ use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use interlane_execution::find_code_hash;
 use interlane_merkle::KeyPrefix;
 use interlane_primitives::{Hash, QueueId, codec};
 use interlane_state_store::{Entry, split_into_shards};
 use interlane_wire::snapshot::MAX_REQUESTED_CODES;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 use super::chain::{ChainSnapshots, StoredQueueChunk, StoredSnapshot};
 use crate::parts::{RECEIPT_PAGE_BYTES, hash_entries};
@@ -29,9 +29,11 @@ struct Subtree {
     entry_count: usize,
 }
 
-/// One attempt to store a snapshot. Its creator holds the chain's write lock.
+/// One attempt to store a snapshot.
 pub(super) struct SnapshotTransfer {
     pub chain: Arc<ChainSnapshots>,
+    /// The chain's write lock. A blocking job shares it, because it can outlast the future that started it.
+    pub _guard: Arc<OwnedMutexGuard<()>>,
     pub sources: Sources,
     /// The source's division of the state.
     pub plan: Arc<VerifiedManifest>,
@@ -42,23 +44,12 @@ pub(super) struct SnapshotTransfer {
     pub chunk_permits: Arc<Semaphore>,
 }
 
-/// Runs `job` on each of `inputs`, several at a time, and returns the outputs in order. After an error it starts no further
-/// job, and waits for the started ones, because they must not write after the lock's release.
+/// Runs `job` on each of `inputs`, several at a time, and returns the outputs in order.
 async fn run_jobs<I, T, F: Future<Output = Result<T, SnapshotError>>>(
     inputs: Vec<I>,
     job: impl Fn(I) -> F,
 ) -> Result<Vec<T>, SnapshotError> {
-    let (mut inputs, mut jobs, mut result) = (inputs.into_iter(), stream::FuturesOrdered::new(), Ok(Vec::new()));
-    loop {
-        let free_count = if result.is_ok() { TRANSFER_WINDOW - jobs.len() } else { 0 };
-        jobs.extend(inputs.by_ref().take(free_count).map(&job));
-        match (jobs.next().await, &mut result) {
-            (None, _) => return result,
-            (Some(Ok(output)), Ok(outputs)) => outputs.push(output),
-            (Some(Err(error)), Ok(_)) => result = Err(error),
-            (Some(_), Err(_)) => {}
-        }
-    }
+    stream::iter(inputs).map(job).buffered(TRANSFER_WINDOW).try_collect().await
 }
 
 impl SnapshotTransfer {

@@ -2,6 +2,7 @@
 
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_light_client::LightClient;
+use interlane_snapshot::Manifest;
 
 use crate::harness::*;
 
@@ -175,4 +176,63 @@ fn an_import_refuses_a_stream_that_lacks_any_item() {
             assert_eq!(result.is_ok(), omitted_index == items.len(), "item {omitted_index}");
         }
     });
+}
+
+#[test]
+fn a_verifier_that_answers_first_cannot_impose_tiny_chunks() {
+    run_cluster(async |cluster| {
+        cluster.store_block(create_entries(0..2_000, 1), &[]);
+        let (target, [(liar, _), (_, late_node)]) = (cluster.export_target(), &cluster.verifiers[..]) else {
+            unreachable!()
+        };
+        let mut entries = create_entries(0..2_000, 1);
+        entries.sort();
+        let chunks =
+            interlane_state_store::split_into_shards(interlane_merkle::KeyPrefix::ROOT, &entries, 1).into_iter();
+        let chunks = Vec::from_iter(chunks.map(|(prefix, entries)| StateChunk {
+            depth: prefix.depth() as u8,
+            hash: interlane_merkle::hash_subtrees([(entries, prefix.depth())])[0],
+        }));
+        liar.intercept_responses::<GetManifest>(Direction::Outgoing, move |_, response| {
+            let manifest = Manifest { state_chunks: chunks.clone(), ..Manifest::decode(&response.manifest).unwrap() };
+            Some(ManifestResponse { manifest: manifest.encode(), ..response })
+        });
+        late_node.exports.0.lock().clear();
+        let (member, request_count) = (cluster.start_member(0), Arc::new(AtomicUsize::new(0)));
+        let counter = request_count.clone();
+        member.network.intercept_requests::<GetSnapshotPart>(Direction::Outgoing, move |_, request| {
+            counter.fetch_add(1, Relaxed);
+            Some(request)
+        });
+        let export_late = async {
+            cluster.simulation.sleep(Duration::from_secs(2)).await;
+            late_node.export_block();
+        };
+        futures::join!(member.pull_snapshot(&target), export_late);
+        // The receipts and one chunk, each from at most three sources. The false manifest has over 2,000 chunks.
+        assert!(request_count.load(Relaxed) <= 2 * 3, "{request_count:?} requests");
+    });
+}
+
+#[test]
+fn a_slow_pull_ends_after_a_minute_unless_a_correct_verifier_has_its_block() {
+    for has_correct_verifier in [false, true] {
+        run_cluster(async |cluster| {
+            cluster.store_block(create_entries(0..2_000, 1), &create_messages(3_000, 1_000));
+            let (target, member) = (cluster.export_target(), cluster.start_member(0));
+            if !has_correct_verifier {
+                cluster.verifiers[1].1.exports.0.lock().clear();
+            }
+            cluster.simulation.set_bandwidth("base-0", Some(400_000));
+            let started_at = cluster.simulation.runtime().now();
+            let result = member.store.pull_snapshot(&target, CHAIN, None).await;
+            let duration = cluster.simulation.runtime().now() - started_at;
+            match result {
+                Ok(_) => assert!(has_correct_verifier && duration > Duration::from_secs(60), "{duration:?}"),
+                Err(error) => {
+                    assert!(!has_correct_verifier && matches!(error, SnapshotError::DoubtfulSources { .. }), "{error}")
+                }
+            }
+        });
+    }
 }

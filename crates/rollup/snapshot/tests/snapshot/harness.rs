@@ -61,6 +61,17 @@ pub fn create_messages(count: usize, payload_bytes: usize) -> Vec<Message> {
     (0..count).map(create_message).collect()
 }
 
+/// Counts the bytes of the parts that `network` receives.
+pub fn count_received_bytes(network: &Network) -> Arc<AtomicUsize> {
+    let byte_count = Arc::new(AtomicUsize::new(0));
+    let counter = byte_count.clone();
+    network.intercept_responses::<GetSnapshotPart>(Direction::Incoming, move |_, part| {
+        counter.fetch_add(part.len(), Relaxed);
+        Some(part)
+    });
+    byte_count
+}
+
 pub fn run_cluster(test: impl AsyncFnOnce(Cluster)) {
     Simulation::run(1, async |simulation| {
         let mut keys = TestNetwork::new(2);
@@ -98,12 +109,7 @@ impl Cluster {
                 .unwrap(),
         );
         serve_snapshots(&network, store.clone());
-        let received_bytes = Arc::new(AtomicUsize::new(0));
-        let counter = received_bytes.clone();
-        network.intercept_responses::<GetSnapshotPart>(Direction::Incoming, move |_, part| {
-            counter.fetch_add(part.len(), Relaxed);
-            Some(part)
-        });
+        let received_bytes = count_received_bytes(&network);
         Member { network, store, received_bytes }
     }
 

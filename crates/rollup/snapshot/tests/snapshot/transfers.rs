@@ -175,3 +175,39 @@ fn a_download_uses_all_sources_and_continues_when_some_stop() {
         assert!(cluster.simulation.runtime().now() - started_at < Duration::from_secs(5));
     });
 }
+
+#[test]
+fn a_download_continues_after_a_restart_even_at_a_later_block_from_another_source() {
+    run_cluster(async |cluster| {
+        cluster.store_block(create_entries(0..20_000, 1), &[]);
+        let (first_target, members) = (cluster.export_target(), [0, 1].map(|index| cluster.start_member(index)));
+        cluster.store_block(create_entries(0..1_000, 2), &[]);
+        let target = cluster.export_target();
+        for (member, target) in [(&members[0], &first_target), (&members[1], &first_target), (&members[1], &target)] {
+            member.pull_snapshot(target).await;
+        }
+        // Returns the bytes that a new process receives for the first `item_count` items.
+        let download = async |target: &Target, peer: NodeId, item_count: usize| {
+            let ((network, node), commitment) =
+                (cluster.start_verifier(2), target.chains[&CHAIN].record.record.commitment);
+            let (byte_count, runtime) = (count_received_bytes(&network), network.runtime());
+            let (_, manifest) = fetch_manifests(&network, &[peer], commitment, Duration::ZERO).await.remove(0);
+            let (sources, cache) =
+                (Arc::new(Sources::new(&network, &commitment, &[peer])), ChunkCache::new(runtime, CHAIN).ok());
+            let items = futures::StreamExt::take(resume_download(sources, manifest.clone(), cache), item_count);
+            let result = Import::new(node.store.clone(), manifest).load_items(runtime, items, 1).await;
+            assert_eq!(result.is_ok(), item_count == usize::MAX);
+            byte_count.load(Relaxed) / ENTRY_BYTES
+        };
+        let first_count = download(&first_target, members[0].id(), 60).await;
+        assert!((8_000..14_000).contains(&first_count), "{first_count} entries");
+        let path =
+            cluster.simulation.list_files("verifier-2").into_iter().find(|path| path.contains("download-")).unwrap();
+        cluster.simulation.kill_process("verifier-2");
+        cluster.simulation.damage_file("verifier-2", &path, &FileDamage::FlipBit { bit_offset: 800 });
+        let second_count = download(&target, members[1].id(), usize::MAX).await;
+        // The changes, the damaged chunk, and those that were in flight are repeated.
+        assert!(first_count + second_count < 21_000 + 13 * MAX_ENTRIES, "{first_count} and {second_count} entries");
+        assert_eq!(download(&target, members[1].id(), usize::MAX).await, 0);
+    });
+}
