@@ -13,7 +13,7 @@ use jsonrpsee::http_client::HttpClient;
 use serde_json::{Value, json};
 
 use super::recording::RETENTION_MS;
-use super::{Release, call_method, check_answers};
+use super::{Answer, Release, call_method, check_answers};
 use crate::damage::wait_for_metric;
 use crate::program::{Daemon, wait_until};
 
@@ -34,7 +34,11 @@ fn is_rollup_node(node: &NodeEntry) -> bool {
 impl PrunedNetwork {
     /// Starts no relayer, so that the recorded messages stay unresolved. The nodes that `is_lost` selects have empty disks.
     async fn start(is_lost: impl Fn(&NodeEntry) -> bool) -> Self {
-        let release = Release::unpack(ARCHIVE_NAME).await;
+        let mut release = Release::unpack(ARCHIVE_NAME).await;
+        // Repeated polls make empty blocks, so the newest block changes. The history's answers cover the recorded ones.
+        let is_about_newest_block =
+            |answer: &Answer| ["eth_blockNumber", "eth_getBlockByNumber"].contains(&&*answer.method);
+        release.recording.state_answers.retain(|answer| !is_about_newest_block(answer));
         for node in release.network.nodes.iter().filter(|node| is_rollup_node(node)) {
             let path = release.workspace.get_path(&format!("devnet/config/{}.toml", node.name));
             let (text, setting) = (files::read_text(&path).unwrap(), format!("retention_ms = {RETENTION_MS}"));

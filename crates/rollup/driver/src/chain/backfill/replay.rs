@@ -105,7 +105,9 @@ impl Backfill {
         match origin {
             _ if !self.history.is_backfill_pending() => {}
             Some(id) => self.replay_from_snapshot(id, &jobs).await?,
-            None if table.floor_height == 0 && genesis_error.is_pruned() => self.replay_from_legacy(&jobs).await?,
+            None if table.floor_height == 0 && genesis_error.is_pruned() => {
+                return self.replay_from_legacy(&jobs).await;
+            }
             None => return Err(genesis_error),
         }
         if genesis_error.is_pruned() { Ok(()) } else { Err(genesis_error) }

@@ -50,7 +50,7 @@ impl ReplayError {
     pub fn is_pruned(&self) -> bool {
         matches!(
             self,
-            Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))
+            Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_) | Refusal::NotFound(_))))
                 | Self::Feed(FeedError::Pruned { .. })
                 | Self::Batch(BatchError::Pruned(_))
                 | Self::MissingInput { .. }
