@@ -8,6 +8,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use interlane_follower::BaseView;
 use interlane_network::{Encoded, Network, NetworkError};
 use interlane_primitives::{
     AvailabilityCertificate, Batch, Bytes, ChainId, Hash, Hashable, Height, NodeId, Registry, SignatureVerifier,
@@ -75,6 +76,12 @@ pub async fn certify_batches(
         }
     }
     Ok(AvailabilityCertificate { manifest: upload.manifest.clone(), signatures })
+}
+
+/// Returns the leading sequencer if it gets the signatures of the uploads of `uploader` too, which pays only across regions.
+pub fn find_assembling_leader(view: &BaseView, uploader: NodeId) -> Option<NodeId> {
+    let leader = view.head().header.epoch.leader;
+    (leader != uploader && !view.registry().get_round_trip().is_zero()).then_some(leader)
 }
 
 /// Returns the batches with `digests`, in that order. Each member of `group` is tried at most once.

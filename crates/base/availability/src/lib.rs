@@ -24,8 +24,8 @@ use std::sync::Arc;
 
 pub use client::{
     FetchError, ListedSnapshot, QuorumError, SnapshotListing, announce_retention, certify_batches, fetch_batches,
-    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots,
-    upload_snapshot,
+    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing,
+    find_assembling_leader, list_snapshots, upload_snapshot,
 };
 use interlane_network::Network;
 use interlane_primitives::Genesis;

@@ -5,10 +5,12 @@ use std::sync::Arc;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
 use interlane_primitives::{Hashable, NodeId, NodeSignature};
 use interlane_wire::Refusal;
+use interlane_wire::sequencer::ShareStorageSignature;
 use interlane_wire::storage::UploadBatches;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::batch_store::BatchRecord;
+use crate::client::find_assembling_leader;
 use crate::node::{StorageNode, convert_disk_error};
 use crate::server::check_limit;
 
@@ -41,7 +43,11 @@ pub(crate) async fn handle_upload(
         result?;
         quota.record_stored(&manifest, hash);
     }
-    Ok(node.network.key().sign_hash(node.network.network_id(), hash))
+    let signature = node.network.key().sign_hash(node.network.network_id(), hash);
+    if let Some(leader) = node.base.get().and_then(|base| find_assembling_leader(&base.get_view(), peer)) {
+        node.network.notify(leader, &ShareStorageSignature { uploader: peer, manifest_hash: hash, signature });
+    }
+    Ok(signature)
 }
 
 fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Result<(), Refusal> {

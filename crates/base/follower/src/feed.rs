@@ -1,7 +1,7 @@
 //! The stream of verified base blocks.
 //!
-//! A feed subscribes to f+1 validators at once and takes each block from whichever sends it first. One of them is
-//! correct, so a dead, slow or lying validator costs no time.
+//! A feed subscribes to several validators at once and takes each block from whichever sends it first. It has f+1 of
+//! them, so that one is correct, until it has caught up and whenever blocks stop. Otherwise it has at most three.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -11,11 +11,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{NodeId, ValidatorEpoch, get_fault_tolerance};
-use interlane_runtime::Sleep;
+use interlane_runtime::{Instant, Sleep};
 use interlane_wire::Refusal;
 use interlane_wire::base::{CompressedBaseUpdate, SubscribeBase, SubscribeCompressedBase};
 use tracing::{debug, warn};
 
+use crate::source_selection::{RETAINED_SOURCE_COUNT, SourceLag, Trial, TrialStep};
 use crate::update_queue::{ProvedHashes, UpdateQueue};
 use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, VerificationError};
 
@@ -23,6 +24,8 @@ use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, Verification
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// Keeps a validator that floods the feed from starving the other sources.
 const MAX_UPDATES_PER_POLL: usize = 1024;
+/// A feed returns to f+1 sources after this long, plus four block times and a round trip, without a block.
+const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One subscription of a feed.
 struct Source {
@@ -33,12 +36,17 @@ struct Source {
     /// The validator's chunk count when `timer` last expired. A large update that is still arriving is no silence.
     chunk_count: u64,
     updates: UpdateQueue,
+    lag: SourceLag,
 }
 
 impl Source {
     /// Creates a source that subscribes after `timer`.
     fn new(timer: Sleep) -> Self {
-        Self { subscription: None, timer, chunk_count: 0, updates: UpdateQueue::default() }
+        Self { subscription: None, timer, chunk_count: 0, updates: UpdateQueue::default(), lag: SourceLag::default() }
+    }
+
+    fn find_peer(&self) -> Option<NodeId> {
+        self.subscription.as_ref().map(Subscription::peer)
     }
 }
 
@@ -49,6 +57,9 @@ pub struct BaseFeed {
     /// The epoch whose validators are the sources.
     epoch: Arc<ValidatorEpoch>,
     sources: Vec<Source>,
+    trial: Trial,
+    /// Runs from the last block, while the feed has fewer than f+1 sources.
+    stall_timer: Option<Sleep>,
     /// Blocks above the head that need no certificate.
     proved_hashes: ProvedHashes,
     /// The validators without a subscription, in the order in which they are tried.
@@ -65,6 +76,8 @@ impl BaseFeed {
         let mut feed = Self {
             epoch: client.get_epoch(),
             sources: Vec::new(),
+            trial: Trial::new(client.runtime().now()),
+            stall_timer: None,
             client,
             view,
             proved_hashes: ProvedHashes::new(),
@@ -79,15 +92,65 @@ impl BaseFeed {
 
     /// Gives the feed f+1 sources among the validators of its epoch. A subscription to one of them continues.
     fn assign_sources(&mut self) {
-        let (validators, runtime) = (&self.epoch.validators, self.client.runtime());
-        let get_peer = |source: &Source| source.subscription.as_ref().map(Subscription::peer);
-        self.sources.retain(|source| get_peer(source).is_some_and(|peer| validators.contains(&peer)));
-        self.sources
-            .resize_with(get_fault_tolerance(validators.len()) + 1, || Source::new(runtime.sleep(Duration::ZERO)));
-        self.idle_validators = self.client.shuffle_validators(&self.epoch).into();
-        self.idle_validators.retain(|&validator| self.sources.iter().all(|source| get_peer(source) != Some(validator)));
+        let (validators, own_id) = (&self.epoch.validators, self.client.network().node_id());
+        self.sources.retain(|source| source.find_peer().is_some_and(|peer| validators.contains(&peer)));
+        let mut idle_validators = self.client.shuffle_validators(&self.epoch);
+        idle_validators.retain(|&validator| self.sources.iter().all(|source| source.find_peer() != Some(validator)));
+        if self.has_trials() {
+            idle_validators.sort_by_key(|&validator| validator != own_id);
+        }
+        self.idle_validators = idle_validators.into();
         self.reached_validators.retain(|validator| validators.contains(validator));
         self.failures.clear();
+        self.add_sources(self.count_with_one_correct());
+    }
+
+    fn count_with_one_correct(&self) -> usize {
+        get_fault_tolerance(self.epoch.validators.len()) + 1
+    }
+
+    /// Adds sources until there are `count`.
+    fn add_sources(&mut self, count: usize) {
+        let create_source = || Source::new(self.client.runtime().sleep(Duration::ZERO));
+        self.sources.resize_with(count.max(self.sources.len()), create_source);
+    }
+
+    /// Returns whether trials can save traffic, or find nearer sources.
+    fn has_trials(&self) -> bool {
+        let has_regions =
+            self.epoch.parameters.round_trip_ms > 0 && self.epoch.validators.len() > RETAINED_SOURCE_COUNT;
+        has_regions || self.count_with_one_correct() > RETAINED_SOURCE_COUNT + 1
+    }
+
+    /// Records that the source at `index` has sent a new head.
+    fn record_head(&mut self, index: usize) {
+        let (runtime, round_trip) = (self.client.runtime().clone(), self.view.registry().get_round_trip());
+        let now = runtime.now();
+        self.sources.iter_mut().for_each(|source| source.lag.record_head(now));
+        self.sources[index].lag.record_delivery(now);
+        if self.has_caught_up && self.has_trials() {
+            match self.trial.record_block(round_trip, now) {
+                Some(TrialStep::StartMeasurement) => {
+                    self.sources.iter_mut().for_each(|source| source.lag.start_measurement(now));
+                }
+                Some(TrialStep::SelectSources { block_count }) => self.select_sources(block_count, now),
+                None => {}
+            }
+        }
+        let timeout = STALL_TIMEOUT + 4 * self.client.light_client().parameters().block_time() + round_trip;
+        self.stall_timer = (self.sources.len() < self.count_with_one_correct()).then(|| runtime.sleep(timeout));
+    }
+
+    /// Keeps the sources that have sent the last `block_count` blocks first, and starts the next trial.
+    fn select_sources(&mut self, block_count: u32, now: Instant) {
+        let own_id = self.client.network().node_id();
+        self.sources.sort_by_key(|source| {
+            (source.lag.compute_rank(block_count, now), source.find_peer() != Some(own_id), !source.lag.is_retained)
+        });
+        let dropped = self.sources.drain(RETAINED_SOURCE_COUNT.min(self.sources.len())..);
+        self.idle_validators.extend(dropped.filter_map(|source| source.find_peer()));
+        self.sources.iter_mut().for_each(|source| source.lag.is_retained = true);
+        self.add_sources(RETAINED_SOURCE_COUNT + 1);
     }
 
     /// Returns the chain as of the last event.
@@ -121,15 +184,21 @@ impl BaseFeed {
                 }
             }
         }
+        if self.stall_timer.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
+            metrics::counter!("interlane_feed_stall_timeouts_total").increment(1);
+            self.trial = Trial::new(self.client.runtime().now());
+            self.add_sources(self.count_with_one_correct());
+            context.waker().wake_by_ref();
+        }
         Poll::Pending
     }
 
     fn poll_source(&mut self, index: usize, context: &mut Context<'_>) -> Poll<Result<BaseEvent, FetchError>> {
         let silence_timeout = Duration::from_secs(1) + 4 * self.client.light_client().parameters().block_time();
-        let source_count = self.sources.len();
+        let required_count = self.count_with_one_correct();
         let source = &mut self.sources[index];
         for _ in 0..MAX_UPDATES_PER_POLL {
-            let Some(validator) = source.subscription.as_ref().map(Subscription::peer) else {
+            let Some(validator) = source.find_peer() else {
                 ready!(source.timer.poll_unpin(context));
                 let validator = self.idle_validators.pop_front().expect("validators are no fewer than sources");
                 source.subscription = Some(
@@ -175,13 +244,16 @@ impl BaseFeed {
                 continue;
             }
             source.timer = self.client.runtime().sleep(silence_timeout);
+            if update.header.log_index == self.view.head().header.log_index {
+                source.lag.record_delivery(self.client.runtime().now());
+            }
             let is_head = update.is_head;
             let update = is_new.then(|| update.decompress_chains()).transpose();
             let update =
                 update.map_err(|error| NetworkError::Malformed { peer: validator, cause: error.to_string() })?;
             let event = update.map(|update| self.view.apply(update)).transpose()?;
             self.reached_validators.extend(is_head.then_some(validator));
-            self.has_caught_up |= self.reached_validators.len() >= source_count;
+            self.has_caught_up |= self.reached_validators.len() >= required_count;
             if is_head && !self.has_caught_up {
                 // The other sources may never report their heads, so this one moves on to a further validator.
                 *source = Source::new(self.client.runtime().sleep(Duration::ZERO));
@@ -191,6 +263,7 @@ impl BaseFeed {
                 self.client.learn_addresses(&self.view.finalized().registry);
                 self.client.record_block(&event.block);
                 self.failures.clear();
+                self.record_head(index);
                 return Poll::Ready(Ok(event));
             }
         }
@@ -229,7 +302,7 @@ impl BaseFeed {
     fn check_failures(&self) -> Result<(), FeedError> {
         let is_confirmed = |has_cause: fn(&FetchError) -> bool| {
             self.failures.len() == self.epoch.validators.len()
-                && self.failures.values().filter(|error| has_cause(error)).count() >= self.sources.len()
+                && self.failures.values().filter(|error| has_cause(error)).count() >= self.count_with_one_correct()
         };
         if is_confirmed(|error| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))) {
             Err(FeedError::Pruned { height: self.view.to_subscription().start_height })

@@ -9,6 +9,7 @@ mod discovery;
 mod error;
 mod feed;
 mod newest_finalization;
+mod source_selection;
 mod update_queue;
 mod watch;
 

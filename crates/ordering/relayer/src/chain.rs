@@ -11,6 +11,7 @@ use tracing::debug;
 use crate::lateness::Lateness;
 use crate::outboxes::{FollowError, FollowedChain, OutboxUpdate};
 use crate::queue::OpenQueue;
+use crate::transfers::Transfers;
 
 /// Fetches in a row that another node may answer first before the records are followed there too.
 const MAX_LOST_FETCHES: u32 = 3;
@@ -43,6 +44,8 @@ impl Duty {
 #[derive(Default)]
 pub(crate) struct Chain {
     pub index: ChainIndex,
+    /// The chain's operators and verifiers, by preference.
+    nodes: Vec<NodeId>,
     /// The node that provided `records`, and their root.
     pub source: Option<(NodeId, Hash)>,
     pub records: BTreeMap<ChainId, ChannelRecord>,
@@ -69,16 +72,24 @@ impl Chain {
         Self { index, duty: Duty { rank, ..Duty::default() }, ..Self::default() }
     }
 
-    /// Returns the chain's nodes. Operators come first, which spares the verifiers.
-    pub fn list_nodes(&self, registry: &Registry) -> Vec<NodeId> {
+    /// Orders the chain's nodes. Operators come before equally near verifiers, which spares those.
+    pub fn rank_nodes(&mut self, registry: &Registry, transfers: &Transfers) {
         let spec = &registry.chains[usize::from(self.index.0)];
-        [&spec.operators[..], &spec.verifiers[..]].concat()
+        let nodes = transfers.sort_by_distance([&spec.operators[..], &spec.verifiers[..]].concat());
+        let has_other_preference = self.nodes.first() != nodes.first() && self.nodes.contains(&nodes[0]);
+        if has_other_preference && !transfers.round_trip.is_zero() {
+            (self.follower, self.attempt) = (None, (self.attempt + 1).next_multiple_of(nodes.len()));
+        }
+        self.nodes = nodes;
+    }
+
+    pub fn nodes(&self) -> &[NodeId] {
+        &self.nodes
     }
 
     /// Returns the node of the current attempt.
-    pub fn select_node(&self, registry: &Registry) -> NodeId {
-        let nodes = self.list_nodes(registry);
-        nodes[self.attempt % nodes.len()]
+    pub fn select_node(&self) -> NodeId {
+        self.nodes[self.attempt % self.nodes.len()]
     }
 
     pub fn to_followed(&self, head_height: Height) -> FollowedChain {
@@ -100,9 +111,9 @@ impl Chain {
     }
 
     /// Records that `winner` answered a fetch that preferred `source`. A node that keeps losing sends late records too.
-    pub fn record_fetch_winner(&mut self, source: NodeId, winner: NodeId, registry: &Registry) {
+    pub fn record_fetch_winner(&mut self, source: NodeId, winner: NodeId) {
         self.lost_fetch_count = if winner == source { 0 } else { self.lost_fetch_count + 1 };
-        let nodes = self.list_nodes(registry);
+        let nodes = &self.nodes;
         let step = (0..nodes.len()).find(|step| nodes[(self.attempt + step) % nodes.len()] == winner);
         if let Some(step @ 1..) = step.filter(|_| self.lost_fetch_count >= MAX_LOST_FETCHES) {
             metrics::counter!("interlane_relayer_node_changes_total").increment(1);

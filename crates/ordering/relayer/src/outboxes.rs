@@ -25,6 +25,8 @@ pub(crate) struct Selection {
     pub min_interval_ms: u32,
     /// The base blocks by which `min_interval_ms` may make records more out of date.
     pub extra_lag_blocks: u64,
+    /// The same for the distance of the node.
+    pub round_trip_blocks: u64,
 }
 
 /// What a follower reports about one chain. After an error it reports no more.
@@ -146,7 +148,7 @@ impl FollowedChain {
             self.records.take_update(node, &selection.filter)
         });
         let lag_blocks = view.head().header.height.saturating_sub(self.matched_height);
-        if lag_blocks > self.max_lag_blocks + selection.extra_lag_blocks {
+        if lag_blocks > self.max_lag_blocks + selection.extra_lag_blocks + selection.round_trip_blocks {
             Some(Err(FollowError::Stale(lag_blocks)))
         } else {
             update.map(Ok)

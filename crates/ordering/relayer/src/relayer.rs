@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
@@ -36,6 +37,8 @@ const PROBE_COUNT: u32 = 5;
 const MAX_RIVALS: usize = 2;
 /// With more uncommitted blocks, a late delivery can be the fault of its consumer and not of its relayer.
 const MAX_CURRENT_LAG: u64 = 2;
+/// How often each chain's nodes are ordered by their distance.
+const RANKING_INTERVAL_BLOCKS: u64 = 8;
 
 /// The result of a request.
 enum Completion {
@@ -111,12 +114,18 @@ impl Relayer {
         Self {
             coverage: Some(Coverage::default()),
             max_rank: config.get_last_rank(),
-            selection: Selection { filter: Arc::new(ChainFilter::All), min_interval_ms: 0, extra_lag_blocks: 0 },
+            selection: Selection {
+                filter: Arc::new(ChainFilter::All),
+                min_interval_ms: 0,
+                extra_lag_blocks: 0,
+                round_trip_blocks: 0,
+            },
             parameters,
             transfers: Transfers {
                 network,
                 base_client: client.clone(),
                 timeout: timeouts.get_request_timeout(),
+                round_trip: Duration::ZERO,
                 payee: config.payee,
                 parameters,
             },
@@ -267,15 +276,19 @@ impl Relayer {
     fn apply_view(&mut self, view: Arc<BaseView>) {
         let has_new_registry = view.head().header.registry_hash != self.view.head().header.registry_hash;
         self.view = view;
+        self.transfers.round_trip = self.view.registry().get_round_trip();
+        self.timeouts.record_block(self.transfers.round_trip);
+        self.selection.round_trip_blocks = self.timeouts.count_round_trip_blocks();
         if has_new_registry || self.chains.is_empty() {
             self.apply_registry();
+        } else if self.view.head().header.log_index.is_multiple_of(RANKING_INTERVAL_BLOCKS) {
+            self.chains.values_mut().for_each(|chain| chain.rank_nodes(self.view.registry(), &self.transfers));
         }
         self.apply_coverage();
         self.start_followers();
         if self.coverage.is_none() {
             return;
         }
-        self.timeouts.record_block();
         self.transfers.timeout = self.timeouts.get_request_timeout();
         self.check_deadlines();
         for producer in Vec::from_iter(self.chains.keys().copied()) {
@@ -290,6 +303,7 @@ impl Relayer {
             .retain(|&id, chain| registry.chains.get(usize::from(chain.index.0)).is_some_and(|spec| spec.id == id));
         for (index, spec) in registry.iter_chains().filter(|(_, spec)| self.config.includes_chain(spec.id)) {
             let chain = self.chains.entry(spec.id).or_insert_with(|| Chain::new(index, self.config.get_rank(index)));
+            chain.rank_nodes(registry, &self.transfers);
             if chain.source.is_some_and(|(node, _)| !registry.is_chain_node(spec, node)) {
                 chain.abandon_node(&FollowError::Removed);
             }
@@ -300,7 +314,7 @@ impl Relayer {
     fn start_followers(&mut self) {
         let mut groups = BTreeMap::<NodeId, Vec<_>>::new();
         for (&id, chain) in self.chains.iter_mut().filter(|(_, chain)| chain.follower.is_none()) {
-            groups.entry(chain.select_node(self.view.registry())).or_default().push((id, chain));
+            groups.entry(chain.select_node()).or_default().push((id, chain));
         }
         let (network, head_height) = (&self.transfers.network, self.view.head().header.height);
         for (node, chains) in groups {
@@ -429,7 +443,7 @@ impl Relayer {
         let mut candidates = Vec::new();
         let head_height = self.view.head().header.height;
         for (&id, queue) in chain.queues.iter_mut().filter(|(id, _)| chain.duty.includes_queue(**id, head_height)) {
-            queue.select_route(&list_routes(&self.view, &self.failed_batchers, id.consumer));
+            queue.select_route(&list_routes(&self.view, &self.transfers, &self.failed_batchers, id.consumer));
             if let Some((Range { start, end }, header)) = queue.get_next_range(self.view.finalized().to_ref()) {
                 candidates.push((QueueRange { queue: id, start, end }, header));
             }
@@ -451,7 +465,7 @@ impl Relayer {
         }
 
         let (fetch, range_count) = (Fetch { node, started_at: self.transfers.network.runtime().now() }, ranges.len());
-        let mut nodes = chain.list_nodes(self.view.registry());
+        let mut nodes = chain.nodes().to_vec();
         nodes.sort_by_key(|&other| other != node);
         chain.fetch = Some(fetch);
         let request = self.transfers.clone().fetch_deliveries(nodes, header, self.base.clone(), ranges);
@@ -481,13 +495,18 @@ impl Relayer {
         if fetched.len() < range_count {
             chain.abandon_node(&FollowError::NoProof);
         } else if let Some(winner) = winner {
-            chain.record_fetch_winner(fetch.node, winner, self.view.registry());
+            chain.record_fetch_winner(fetch.node, winner);
         }
 
         let mut submissions = BTreeMap::<Route, Vec<Arc<Delivery>>>::new();
         for delivery in fetched.iter().map(ProvenDelivery::delivery) {
             let Some(queue) = chain.queues.get_mut(&delivery.queue()) else { continue };
-            let route = queue.select_route(&list_routes(&self.view, &self.failed_batchers, delivery.queue().consumer));
+            let route = queue.select_route(&list_routes(
+                &self.view,
+                &self.transfers,
+                &self.failed_batchers,
+                delivery.queue().consumer,
+            ));
             if queue.record_submission(delivery) {
                 submissions.entry(route).or_default().push(delivery.clone());
             }
@@ -519,13 +538,13 @@ impl Relayer {
     fn compare_slow_batcher(&mut self, route: Route, sent_at: Instant, deliveries: &[Arc<Delivery>]) {
         let transfers = self.transfers.clone();
         let (Route::Batcher(batcher), Some(delivery)) = (route, deliveries.first()) else { return };
-        if transfers.network.runtime().now() - sent_at <= MAX_BATCHER_DISADVANTAGE
+        if transfers.network.runtime().now() - sent_at <= MAX_BATCHER_DISADVANTAGE + transfers.round_trip
             || self.failed_batchers.contains_key(&batcher)
             || !self.compared_batchers.insert(batcher)
         {
             return;
         }
-        let routes = list_routes(&self.view, &self.failed_batchers, delivery.queue().consumer);
+        let routes = list_routes(&self.view, &self.transfers, &self.failed_batchers, delivery.queue().consumer);
         let get_rival =
             |route| if let Route::Batcher(node) = route { Some(node).filter(|&node| node != batcher) } else { None };
         let rivals: Vec<_> = routes.into_iter().filter_map(get_rival).take(MAX_RIVALS).collect();
@@ -567,14 +586,16 @@ impl Relayer {
 }
 
 /// Returns the routes into `consumer`, by preference. The ledger has no batchers.
-fn list_routes(view: &BaseView, failed_batchers: &BTreeMap<NodeId, u32>, consumer: ChainId) -> Vec<Route> {
+fn list_routes(
+    view: &BaseView,
+    transfers: &Transfers,
+    failed_batchers: &BTreeMap<NodeId, u32>,
+    consumer: ChainId,
+) -> Vec<Route> {
     let registry = view.registry();
     let batchers = registry.find_chain(consumer).into_iter().flat_map(|(_, spec)| registry.iter_batchers(spec));
-    batchers
-        .filter(|batcher| !failed_batchers.contains_key(batcher))
-        .map(Route::Batcher)
-        .chain([Route::Validators])
-        .collect()
+    let batchers = batchers.filter(|batcher| !failed_batchers.contains_key(batcher)).collect();
+    transfers.sort_by_distance(batchers).into_iter().map(Route::Batcher).chain([Route::Validators]).collect()
 }
 
 /// A batcher that was slow may answer some probes in time, so it needs several in a row.

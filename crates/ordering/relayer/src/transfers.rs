@@ -33,6 +33,8 @@ pub(crate) struct Transfers {
     pub base_client: BaseClient,
     /// The timeout of a request, apart from the time for its bytes.
     pub timeout: Duration,
+    /// The longest between two nodes. A batcher that is only distant is not slow.
+    pub round_trip: Duration,
     pub payee: Option<Address>,
     /// Those of the genesis.
     pub parameters: Parameters,
@@ -127,13 +129,21 @@ impl Transfers {
             if rivals.is_empty() || select_ok(rivals.iter().copied().map(probe)).await.is_err() {
                 std::future::pending::<()>().await;
             }
-            self.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE).await;
+            self.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE + self.round_trip).await;
         };
         tokio::select! {
             biased;
             result = probe(batcher) => result.is_err(),
             () = wait_for_rival => true,
         }
+    }
+
+    /// Returns `nodes`, with the nearest first if the network spans regions.
+    pub fn sort_by_distance(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
+        if !self.round_trip.is_zero() {
+            self.network.sort_nearest_first(&mut nodes);
+        }
+        nodes
     }
 
     fn compute_timeout(&self, byte_count: usize) -> Duration {

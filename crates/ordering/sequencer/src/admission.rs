@@ -72,7 +72,13 @@ async fn admit_deliveries(
     sequencer.get_readiness().map_err(Refusal::Unavailable)?;
     let runtime = sequencer.runtime().clone();
     let height = deliveries.iter().map(|delivery| delivery.header.height).max().unwrap_or(0);
-    runtime.timeout(HEADER_TIMEOUT, sequencer.base.wait_until(|view| view.head().header.height >= height)).await.ok();
+    runtime
+        .timeout(
+            HEADER_TIMEOUT + sequencer.get_round_trip(),
+            sequencer.base.wait_until(|view| view.head().header.height >= height),
+        )
+        .await
+        .ok();
 
     let entry_count: usize = deliveries.iter().map(|delivery| delivery.entries.len()).sum();
     let admit_all = move || {

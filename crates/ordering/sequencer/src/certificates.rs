@@ -25,7 +25,7 @@ pub(crate) fn are_anchors_within_limit(min_anchors: impl Iterator<Item = Height>
     BTreeSet::from_iter(min_anchors).len() <= MAX_MANIFEST_ANCHORS
 }
 
-fn build_key(manifest: &Manifest) -> (Height, Hash) {
+pub(crate) fn build_key(manifest: &Manifest) -> (Height, Hash) {
     (manifest.expiry_height, manifest.compute_hash())
 }
 
@@ -156,6 +156,11 @@ impl CertificatePool {
         }
         (0..batch_count as u16).for_each(|index| self.mark_unordered(&pooled, index));
         Some(pooled)
+    }
+
+    /// Returns whether the pool has a certificate of the manifest with `key`, its expiry height and hash.
+    pub fn contains_manifest(&self, key: (Height, Hash)) -> bool {
+        self.certificates.contains_key(&key)
     }
 
     pub fn mark_unordered(&mut self, pooled: &Arc<PooledCertificate>, index: u16) {

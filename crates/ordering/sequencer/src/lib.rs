@@ -6,6 +6,7 @@
 //! losing a batch. A sequencer that never leads keeps only its own batches there.
 
 mod admission;
+mod assembly;
 mod batcher;
 mod certificates;
 mod config;
@@ -37,12 +38,13 @@ use interlane_wire::base::ChainFilter;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::assembly::CertificateAssembly;
 use crate::batcher::Batcher;
 use crate::order_book::OrderBook;
 use crate::previews::Previews;
 use crate::schedule::CutSchedule;
 
-/// The state that a sequencer's tasks and handlers share. Lock `order_book` before `batcher`.
+/// The state that a sequencer's tasks and handlers share. Lock `order_book` before `batcher` or `assembly`.
 struct Sequencer {
     network: Network,
     genesis: Arc<Genesis>,
@@ -50,6 +52,7 @@ struct Sequencer {
     base: ViewWatch,
     order_book: Mutex<OrderBook>,
     batcher: Mutex<Batcher>,
+    assembly: Mutex<CertificateAssembly>,
     schedule: Mutex<CutSchedule>,
     previews: Arc<Previews>,
     /// The batcher may have something to cut.
@@ -73,13 +76,17 @@ impl Sequencer {
         &self.genesis.parameters
     }
 
+    fn get_round_trip(&self) -> Duration {
+        self.base.get_view().registry().get_round_trip()
+    }
+
     fn record_stage(&self, stage: &'static str, started_at: Instant) {
         metrics::histogram!("interlane_stage_seconds", "stage" => stage).record(self.runtime().now() - started_at);
     }
 
     fn get_readiness(&self) -> Result<(), String> {
         let silence = self.runtime().now() - self.order_book.lock().view_received_at();
-        if silence > Duration::from_secs(1) + 4 * self.parameters().block_time() {
+        if silence > Duration::from_secs(1) + 4 * (self.parameters().block_time() + self.get_round_trip()) {
             return Err(format!("the sequencer has seen no base block for {silence:?}"));
         }
         Ok(())
@@ -114,6 +121,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
                 network.runtime().now(),
             )),
             batcher: Mutex::new(Batcher::new(genesis.parameters, &config)),
+            assembly: Mutex::default(),
             schedule: Mutex::new(CutSchedule::new(genesis.parameters.block_time_ms, config.batch_interval_ms)),
             network,
             genesis,

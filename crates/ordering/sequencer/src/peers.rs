@@ -3,23 +3,30 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use interlane_primitives::{ChainId, NodeId, Signed, Slot, SlotEntry, SlotHeader, SlotInput};
+use interlane_primitives::limits::MAX_MANIFEST_BATCHES;
+use interlane_primitives::{ChainId, Manifest, NodeId, Signed, Slot, SlotEntry, SlotHeader, SlotInput};
 use interlane_wire::Method;
 use interlane_wire::base::PostEquivocation;
-use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot, ShareSlotPart};
+use interlane_wire::sequencer::{
+    AnnounceUpload, RequestSlots, ShareCertificates, ShareLosingSlot, ShareSlot, ShareSlotPart, ShareStorageSignature,
+};
 
 use crate::Sequencer;
 use crate::certificates::Origin;
+use crate::uploads::select_storage_nodes;
 
 /// The newest slots that one [`RequestSlots`] gets.
 const MAX_RESENT_SLOTS: usize = 256;
 
 pub(crate) fn register_handlers(sequencer: &Arc<Sequencer>) {
     register_handler(sequencer, receive_certificates);
+    register_handler(sequencer, receive_announcement);
     register_handler(sequencer, receive_slot);
     register_handler(sequencer, receive_slot_part);
     register_handler(sequencer, resend_slots);
     register_handler(sequencer, |sequencer, _, ShareLosingSlot(header)| report_conflict(sequencer, &header));
+    let shared = sequencer.clone();
+    sequencer.network.serve_notifications(move |peer, signature| receive_storage_signature(&shared, peer, signature));
 }
 
 fn register_handler<M: Method<Response = ()>>(sequencer: &Arc<Sequencer>, handler: fn(&Sequencer, NodeId, M)) {
@@ -42,6 +49,39 @@ fn receive_certificates(sequencer: &Sequencer, peer: NodeId, shared: ShareCertif
         order_book.insert_certificate(certificate, peer, origin, sequencer.runtime().now());
     }
     if order_book.head().epoch.leader == sequencer.network.node_id() {
+        sequencer.slot_signal.notify_one();
+    }
+    drop(order_book);
+    assemble_certificates(sequencer, peer);
+}
+
+fn receive_announcement(sequencer: &Sequencer, peer: NodeId, upload: AnnounceUpload) {
+    if upload.manifest.batches.len() <= MAX_MANIFEST_BATCHES {
+        sequencer.assembly.lock().insert_upload(peer, upload);
+        assemble_certificates(sequencer, peer);
+    }
+}
+
+fn receive_storage_signature(sequencer: &Sequencer, peer: NodeId, shared: ShareStorageSignature) {
+    let is_storage_node = sequencer.base.get_view().registry().storage_groups.iter().any(|group| group.contains(&peer));
+    if is_storage_node && shared.signature.signer == peer {
+        sequencer.assembly.lock().insert_signature(shared.manifest_hash, shared.signature);
+        assemble_certificates(sequencer, shared.uploader);
+    }
+}
+
+/// Adds the certificates of those announced uploads of `uploader` that have a quorum of signatures.
+fn assemble_certificates(sequencer: &Sequencer, uploader: NodeId) {
+    let (mut order_book, mut assembly) = (sequencer.order_book.lock(), sequencer.assembly.lock());
+    let view = order_book.view().clone();
+    let list_members = |manifest: &Manifest| select_storage_nodes(&view, manifest);
+    while let Some(certificate) =
+        assembly.take_certificate(uploader, sequencer.network.network_id(), list_members, |key| {
+            order_book.certificates().contains_manifest(key)
+        })
+    {
+        metrics::counter!("interlane_sequencer_assembled_certificates_total").increment(1);
+        order_book.insert_certificate(Arc::new(certificate), uploader, Origin::Uploader, sequencer.runtime().now());
         sequencer.slot_signal.notify_one();
     }
 }

@@ -32,7 +32,7 @@ pub(crate) async fn vote_on_slow_leader(sequencer: Arc<Sequencer>) {
     loop {
         let view = sequencer.base.get_view();
         let head = &view.head().header;
-        (late_slots, slow_probes) = (late_slots << 1 | u16::from(has_late_slot(head)), slow_probes << 1);
+        (late_slots, slow_probes) = (late_slots << 1 | u16::from(has_late_slot(&sequencer, head)), slow_probes << 1);
         if epoch_id.replace(head.epoch.id).is_some_and(|previous| previous != head.epoch.id) {
             (slow_probes, resume_at, backoff) = (0, runtime.now() + backoff, MAX_BACKOFF.min(backoff * 2));
         }
@@ -57,14 +57,17 @@ pub(crate) async fn vote_on_slow_leader(sequencer: Arc<Sequencer>) {
 }
 
 /// The leader signs a slot as each block arrives, so a timely one has the parent's finalized block as its anchor.
-fn has_late_slot(head: &Header) -> bool {
-    head.slot_tip.anchor.height + 1 < head.finalized.height
+/// Across regions, a block and its slot travel for up to one and a half round trips.
+fn has_late_slot(sequencer: &Sequencer, head: &Header) -> bool {
+    let travel_blocks = (sequencer.get_round_trip() * 3 / 2).div_duration_f64(sequencer.parameters().block_time());
+    head.slot_tip.anchor.height + 1 + (travel_blocks as u64) < head.finalized.height
 }
 
 async fn is_slower_than_validators(sequencer: &Sequencer, leader: NodeId) -> bool {
     let (network, validators) = (&sequencer.network, sequencer.base.get_view().registry().validators().to_vec());
-    let leader_call = network.call(leader, &SubmitDeliveries(Vec::new()), PROBE_TIMEOUT);
-    let calls = validators.iter().map(|&validator| network.call(validator, &GetBaseStatus, PROBE_TIMEOUT));
+    let timeout = PROBE_TIMEOUT + sequencer.get_round_trip();
+    let leader_call = network.call(leader, &SubmitDeliveries(Vec::new()), timeout);
+    let calls = validators.iter().map(|&validator| network.call(validator, &GetBaseStatus, timeout));
     let answers = FuturesUnordered::from_iter(calls).filter(|answer| std::future::ready(answer.is_ok()));
     let quorum = get_quorum(validators.len());
     answers.take(quorum).count().await == quorum

@@ -4,19 +4,20 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_availability::certify_batches;
+use interlane_availability::{certify_batches, find_assembling_leader};
 use interlane_follower::BaseView;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
-use interlane_primitives::{AvailabilityCertificate, Batch, BatchInfo, Hashable, Manifest, NodeGroup, NodeId, Usage};
+use interlane_primitives::{
+    AvailabilityCertificate, Batch, BatchInfo, Hash, Hashable, Height, Manifest, NodeGroup, NodeId, Usage,
+};
 use interlane_runtime::Task;
-use interlane_wire::sequencer::AnnouncedBatch;
-use interlane_wire::sequencer::ShareCertificates;
+use interlane_wire::sequencer::{AnnounceUpload, AnnouncedBatch, ShareCertificates};
 use interlane_wire::storage::UploadBatches;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tracing::warn;
 
 use crate::batcher::CutBatch;
-use crate::certificates::{Origin, are_anchors_within_limit};
+use crate::certificates::{Origin, are_anchors_within_limit, build_key};
 use crate::fair_shares::holds_deliveries;
 use crate::{Sequencer, peers};
 
@@ -32,6 +33,8 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 struct GroupUploads {
     capacity: Arc<Semaphore>,
     last_task: Option<Task>,
+    /// The expiry height and hash of the last manifest.
+    last_key: Option<(Height, Hash)>,
 }
 
 pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
@@ -48,15 +51,23 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
         let mut hints: BTreeMap<_, _> = batches.iter_mut().map(take_hints).collect();
         for (upload, byte_count) in pack_uploads(&sequencer, &view, batches) {
             has_backlog |= upload.manifest.batches.iter().any(|batch| !batch.usage.fits_within(BACKLOG_THRESHOLD));
-            let create_group =
-                || GroupUploads { capacity: Arc::new(Semaphore::new(MAX_PENDING_BYTES)), last_task: None };
+            let create_group = || GroupUploads {
+                capacity: Arc::new(Semaphore::new(MAX_PENDING_BYTES)),
+                last_task: None,
+                last_key: None,
+            };
             let group = groups.entry(upload.manifest.storage_group).or_insert_with(create_group);
             let cost = (byte_count + UPLOAD_OVERHEAD_BYTES) as u32;
+            let has_pending_upload = group.capacity.available_permits() < MAX_PENDING_BYTES;
             let Ok(permit) = group.capacity.clone().try_acquire_many_owned(cost) else {
                 // Rollup nodes and relayers submit again whatever is not ordered.
                 metrics::counter!("interlane_sequencer_dropped_uploads_total").increment(1);
                 continue;
             };
+            let predecessor = group.last_key.replace(build_key(&upload.manifest)).filter(|_| has_pending_upload);
+            if let Some(leader) = find_assembling_leader(&view, sequencer.network.node_id()) {
+                sequencer.network.notify(leader, &AnnounceUpload { manifest: upload.manifest.clone(), predecessor });
+            }
             let announced = upload.manifest.batches.iter().zip(upload.batches.clone()).map(|(info, batch)| {
                 let signer_hints = hints.remove(&(info.chain, info.min_anchor)).unwrap_or_default();
                 (info.chain, AnnouncedBatch { batch, signer_hints })
@@ -155,7 +166,7 @@ async fn complete_upload(
 
 /// Returns the members of the storage group of `manifest`. New ones wait until their handover is finalized, because a
 /// reorg would void their certificates, and the leader may not have received it.
-fn select_storage_nodes(view: &BaseView, manifest: &Manifest) -> Vec<NodeId> {
+pub(crate) fn select_storage_nodes(view: &BaseView, manifest: &Manifest) -> Vec<NodeId> {
     let group = NodeGroup::Storage(manifest.storage_group);
     let finalized = view.finalized().registry.get_members(group);
     let is_accepted = view.registry().find_former_certifiers(manifest) == Some(finalized);

@@ -110,7 +110,9 @@ impl Watchdog {
         let heartbeat = (order_book.head().epoch.id, order_book.find_newest_slot_hash());
         let is_missed = std::mem::replace(&mut self.last_heartbeat, heartbeat) == heartbeat && is_ready;
         self.missed_heartbeat_count = if is_missed { self.missed_heartbeat_count + 1 } else { 0 };
-        if self.missed_heartbeat_count >= MAX_MISSED_HEARTBEATS {
+        // A new leader's first slot takes a round trip.
+        let extra_count = sequencer.get_round_trip().div_duration_f64(HEARTBEAT_INTERVAL) as u64;
+        if self.missed_heartbeat_count >= MAX_MISSED_HEARTBEATS + extra_count {
             post_vote(sequencer, &order_book, "heartbeat");
         }
     }

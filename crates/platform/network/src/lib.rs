@@ -11,6 +11,7 @@
 mod budget;
 mod client;
 mod dial_failures;
+mod distances;
 mod frame;
 mod handshake;
 mod hedging;
@@ -94,6 +95,7 @@ struct Inner {
     upstream: RwLock<Option<NodeId>>,
     connections: client::Connections,
     dial_failures: Arc<dial_failures::DialFailures>,
+    distances: distances::Distances,
     chunk_counts: Arc<progress::ChunkCounts>,
     latencies: hedging::Latencies,
     handlers: server::Handlers,
@@ -116,6 +118,7 @@ impl Network {
             upstream: RwLock::default(),
             connections: client::Connections::default(),
             dial_failures: Arc::default(),
+            distances: distances::Distances::default(),
             chunk_counts: Arc::default(),
             latencies: hedging::Latencies::default(),
             handlers: server::Handlers::default(),

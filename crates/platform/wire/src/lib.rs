@@ -1,7 +1,7 @@
 //! Requests and subscriptions that nodes exchange, in one module for each role that answers them.
 //!
 //! Method ids are grouped by role: 1xx base validators, 2xx storage nodes, 3xx sequencers, 4xx rollup nodes,
-//! 5xx read replicas, 9xx every role.
+//! 5xx read replicas, 7xx the transport, 9xx every role.
 
 pub mod base;
 pub mod compression;
@@ -32,6 +32,14 @@ pub trait Method: Payload {
     /// encoded byte can take 32 bytes of memory.
     const MAX_RESPONSE_ELEMENTS: Option<usize> = None;
     type Response: Payload;
+}
+
+/// Call, which every listener answers at once.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Ping;
+
+crate::define_methods! {
+    700: Ping => (),
 }
 
 /// Why a peer refused a request or ended a subscription.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
-    AvailabilityCertificate, Batch, Bytes, ChainId, Delivery, Signed, Slot, SlotEntry, SlotHeader, SlotInput,
+    AvailabilityCertificate, Batch, Bytes, ChainId, Delivery, Hash, Height, Manifest, NodeId, NodeSignature, Signed,
+    Slot, SlotEntry, SlotHeader, SlotInput,
 };
 
 use crate::Refusal;
@@ -20,6 +21,8 @@ crate::define_methods! {
     312: ShareLosingSlot => (),
     313: RequestSlots => (),
     314: ShareSlotPart => (),
+    315: AnnounceUpload => (),
+    316: ShareStorageSignature => (),
 }
 
 /// Results in one answer to [`SubmitDeliveries`]. A request of the maximum size has fewer deliveries.
@@ -102,6 +105,22 @@ pub struct ShareCertificates {
     pub certificates: Vec<Arc<AvailabilityCertificate>>,
     /// Whether another sequencer uploaded the batches, so that they do not count against the sender's share.
     pub is_forwarded: bool,
+}
+
+/// Notification, from sequencers only, to the leader: an upload that the sender is starting.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct AnnounceUpload {
+    pub manifest: Manifest,
+    /// The expiry height and hash of the sender's previous manifest for that storage group, if it has no certificate yet.
+    pub predecessor: Option<(Height, Hash)>,
+}
+
+/// Notification, from its signer only, to the leader: a storage node's answer to an upload.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct ShareStorageSignature {
+    pub uploader: NodeId,
+    pub manifest_hash: Hash,
+    pub signature: NodeSignature,
 }
 
 /// Notification, from its signer only: a slot that is on its way to the base layer.

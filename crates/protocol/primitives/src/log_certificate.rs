@@ -5,11 +5,13 @@
 
 use alloy_primitives::B512;
 use commonware_codec::{DecodeExt, Write, varint::UInt};
-use commonware_cryptography::{Verifier, ed25519};
+use commonware_cryptography::transcript::{Transcript, Version};
+use commonware_cryptography::{BatchEntry, BatchVerifier, Verifier, ed25519};
+use commonware_parallel::Sequential;
 
 use crate::codec::{self, DecodeError};
 use crate::extension::implement_extended_borsh;
-use crate::{Bytes, Hash, NetworkId, NodeId, SignatureError, ValidatorEpoch, get_quorum};
+use crate::{Bytes, Hash, NetworkId, NodeId, SignatureError, ValidatorEpoch, get_quorum, hash_value};
 
 /// The suffix that simplex appends to its namespace, the network id, for finalize votes.
 const FINALIZE_SUFFIX: &[u8] = b"_FINALIZE";
@@ -84,17 +86,32 @@ impl CertificateVerifier {
             return Err(SignatureError::BelowThreshold { expected: quorum, actual: signatures.len() }.into());
         }
         let message = encode_proposal(epoch, view, parent_view, header_hash);
-        let mut previous_index = None;
+        let (mut previous_index, mut votes) = (None, Vec::new());
+        let refuse_signer = |signer| SignatureError::Invalid { signer, hash: header_hash };
         for (index, signature) in signatures {
             let validator = self.validators.get(usize::from(index)).filter(|_| previous_index < Some(index));
             let (signer, key) = validator.ok_or(CertificateError::SignerIndex { index, validator_count })?;
-            match (key, ed25519::Signature::decode(Bytes::copy_from_slice(signature.as_slice()))) {
-                (Some(key), Ok(signature)) if key.verify(&self.namespace, &message, &signature) => {}
-                _ => return Err(SignatureError::Invalid { signer: *signer, hash: header_hash }.into()),
-            }
+            let signature = ed25519::Signature::decode(Bytes::copy_from_slice(signature.as_slice())).ok();
+            let (key, signature) = key.as_ref().zip(signature).ok_or_else(|| refuse_signer(*signer))?;
+            votes.push((*signer, key, signature));
             previous_index = Some(index);
         }
-        Ok(())
+        // As in `verify_signature_batch`, the coefficients depend on every signature, and single checks would agree.
+        let seed = hash_value("certificate-batch", &(&self.namespace, header_hash, certificate));
+        let is_valid = ed25519::PublicKey::verify_batch(
+            &mut Transcript::new(seed.as_slice(), Version::V1).noise(b"coefficients"),
+            &votes,
+            |_, (_, public_key, signature)| BatchEntry {
+                namespace: &self.namespace,
+                message: &message,
+                public_key: *public_key,
+                signature,
+            },
+            &Sequential,
+        );
+        let invalid =
+            votes.iter().find(|(_, key, signature)| !is_valid && !key.verify(&self.namespace, &message, signature));
+        invalid.map_or(Ok(()), |&(signer, ..)| Err(refuse_signer(signer).into()))
     }
 
     /// Signs a certificate with the validators among `keys`, for tests and tools that run no consensus.

@@ -85,6 +85,11 @@ impl Hashable for Readiness {
 }
 
 impl Registry {
+    /// Returns the longest round trip between two nodes, by which every network timeout grows. It is zero if it is not set.
+    pub fn get_round_trip(&self) -> std::time::Duration {
+        std::time::Duration::from_millis(self.rules.membership.parameters.round_trip_ms.into())
+    }
+
     /// Returns the validator epoch of the block whose registry this is.
     pub fn get_validator_epoch(&self) -> ValidatorEpoch {
         let Membership { epoch: number, first_log_index, parameters, .. } = self.rules.membership;

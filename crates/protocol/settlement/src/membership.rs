@@ -4,14 +4,18 @@ use std::collections::BTreeSet;
 
 use interlane_primitives::limits::MAX_GROUP_MEMBERS;
 use interlane_primitives::{
-    Body, FormerStorageGroup, NodeGroup, NodeId, PendingMembers, Readiness, Registry, SignatureVerifier, Signed,
-    ValidatorEpoch, get_fault_tolerance, get_quorum,
+    Body, FormerStorageGroup, NodeGroup, NodeId, Parameters, PendingMembers, Readiness, Registry, SignatureVerifier,
+    Signed, ValidatorEpoch, get_fault_tolerance, get_quorum,
 };
 
 use crate::builder::Phase;
 use crate::safety::keeps_correct_holder;
 use crate::validation::{require, validate_consensus_parameters, validate_count, validate_group};
 use crate::{BlockBuilder, ConfigurationError, Settlement, SettlementError};
+
+/// How far the finalized height of a signal may trail, beyond a round trip and two blocks. It bounds the time for which a
+/// faulty proposer can hand a group over to members that have stopped.
+const MAX_SIGNAL_AGE_MS: u64 = 2_000;
 
 impl Settlement {
     /// Returns the epoch whose validators vote on the next log entry. No reorg changes it.
@@ -43,7 +47,10 @@ impl Settlement {
             return Err(SettlementError::UnexpectedReadiness { group, node });
         }
         let highest = self.head().height;
-        let lowest = highest.saturating_sub(self.parameters().proof_window);
+        let Parameters { block_time_ms, finality_depth, proof_window, .. } = self.parameters().to_owned();
+        let age_ms = MAX_SIGNAL_AGE_MS + u64::from(registry.rules.membership.parameters.round_trip_ms);
+        let max_age = (age_ms.div_ceil(block_time_ms) + 2).saturating_add(finality_depth);
+        let lowest = highest.saturating_sub(max_age.min(proof_window));
         if !(lowest..=highest).contains(&actual) {
             return Err(SettlementError::ReadinessHeight { lowest, highest, actual });
         }

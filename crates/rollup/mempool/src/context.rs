@@ -45,6 +45,6 @@ impl Context {
 
     /// Returns how long a batcher has to get a transaction ordered.
     pub fn compute_resubmit_timeout(&self) -> Duration {
-        Duration::from_millis(750) + 3 * self.get_block_time()
+        Duration::from_millis(750) + 3 * (self.get_block_time() + self.source.get_registry().get_round_trip())
     }
 }

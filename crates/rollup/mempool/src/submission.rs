@@ -35,7 +35,7 @@ const SEND_INTERVAL: Duration = Duration::from_millis(4);
 const TIMER_INTERVAL: Duration = Duration::from_millis(25);
 /// Time between the empty calls that measure the batchers of the chains with transactions.
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
-/// A batcher that does not answer within this time plus one block time is replaced.
+/// A batcher that does not answer within this time plus a round trip and one block time is replaced.
 const CALL_TIMEOUT: Duration = Duration::from_millis(250);
 /// The timeout doubles after every second failure in a row, at most this many times. Each change sends the whole pool
 /// again, so a fixed timeout could keep the links too full for any answer.
@@ -191,7 +191,7 @@ impl Submitter {
             }
         }
         let sent_at = self.context.runtime.now();
-        let timeout = CALL_TIMEOUT + self.context.get_block_time().min(Duration::from_secs(1));
+        let timeout = self.get_call_timeout() + self.context.get_block_time().min(Duration::from_secs(1));
         for (batcher, parts) in calls {
             let request =
                 SubmitTransactions(parts.iter().map(|part| (part.chain.id, part.transactions.clone())).collect());
@@ -290,12 +290,16 @@ impl Submitter {
         }
     }
 
-    /// A failed probe counts as a response after `CALL_TIMEOUT`.
+    fn get_call_timeout(&self) -> Duration {
+        CALL_TIMEOUT + self.context.source.get_registry().get_round_trip()
+    }
+
+    /// A failed probe counts as a response at its timeout.
     fn start_probe(&self, batcher: NodeId, now: Instant) {
         let Context { network, runtime, .. } = &*self.context;
-        let (call, runtime) = (network.call(batcher, &SubmitTransactions(Vec::new()), CALL_TIMEOUT), runtime.clone());
-        self.probes
-            .push(call.map(move |result| (batcher, result.map_or(CALL_TIMEOUT, |_| runtime.now() - now))).boxed());
+        let timeout = self.get_call_timeout();
+        let (call, runtime) = (network.call(batcher, &SubmitTransactions(Vec::new()), timeout), runtime.clone());
+        self.probes.push(call.map(move |result| (batcher, result.map_or(timeout, |_| runtime.now() - now))).boxed());
     }
 }
 

@@ -179,7 +179,8 @@ impl Cluster {
             Fault::SlowValidator => select_one(Role::Base).for_each(|host| self.set_links(host, SLOW_LINK_DELAY)),
             Fault::CensoringValidator => select_one(Role::Base).for_each(block_slots),
             Fault::CensoringThird => {
-                let by_key: BTreeMap<NodeId, _> = self.iter_hosts(Role::Base).map(|host| (host.key.id(), host)).collect();
+                let by_key: BTreeMap<NodeId, _> =
+                    self.iter_hosts(Role::Base).map(|host| (host.key.id(), host)).collect();
                 by_key.into_values().take(fault_tolerance).for_each(block_slots);
             }
         }

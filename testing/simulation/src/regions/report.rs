@@ -107,7 +107,8 @@ impl Report {
         timelines.retain(|timeline| period_ms.contains(&timeline.sent_ms));
         let (times, depth) = (cluster.event_times.lock(), cluster.genesis.parameters.finality_depth);
         let stage_times = Vec::from_iter(timelines.iter().filter_map(|value| list_stage_times(value, &times, depth)));
-        let measure_stage = |index: usize| stage_times.iter().map(|ms| ms[index + 1].saturating_sub(ms[index])).collect();
+        let measure_stage =
+            |index: usize| stage_times.iter().map(|ms| ms[index + 1].saturating_sub(ms[index])).collect();
         let block_times = Vec::from_iter(times.blocks.values().copied().filter(|time| period_ms.contains(time)));
         Self {
             latencies: timelines.iter().filter_map(|value| Some(value.destination?.seen_ms - value.sent_ms)).collect(),

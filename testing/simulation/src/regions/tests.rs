@@ -1,0 +1,41 @@
+use clap::Parser;
+use interlane_wire::Method;
+use interlane_wire::base::PostDeliveries;
+
+use crate::report::Report;
+use crate::{Arguments, measure_payments};
+
+fn simulate_options(options: &str) -> Report {
+    measure_payments(&Arguments::parse_from(["regions", "--duration-s", "4"].into_iter().chain(options.split(' '))))
+        .unwrap()
+}
+
+#[test]
+fn three_regions_add_little_to_the_network_limit() {
+    let report = simulate_options("--layout three-regions");
+    assert!(report.latencies.get_percentile(50) <= 920 && report.latencies.get_percentile(99) <= 1_050, "{report}");
+}
+
+#[test]
+fn no_timeout_fires_at_round_trips_of_up_to_350_ms() {
+    let report = simulate_options("--layout distant-regions");
+    for fragment in ["reroute", "takeover", "epoch_votes", "skipped_views", "changes", "resubmitted", "stall_timeouts"]
+    {
+        assert_eq!(report.counters.sum_matching(fragment), 0, "{fragment}: {report}");
+    }
+    assert_eq!(report.compute_bytes_per_block(PostDeliveries::ID), 0, "{report}");
+}
+
+#[test]
+fn a_proposer_that_omits_every_slot_delays_a_payment_by_one_term_and_replaces_no_sequencer() {
+    let report = simulate_options("--fault censoring-validator");
+    assert!((1_200..=1_500).contains(&report.latencies.get_percentile(100)), "{report}");
+    assert_eq!(report.counters.sum_matching("epoch_votes"), 0, "{report}");
+}
+
+#[test]
+fn payments_continue_without_the_leading_sequencers_region() {
+    let report = simulate_options("--layout five-regions --fault dead-region");
+    assert!(report.counters.sum_matching("epoch_votes") > 0, "{report}");
+    assert!(report.max_stall_ms <= 3_000 && report.latencies.get_percentile(100) <= 5_000, "{report}");
+}

@@ -3,6 +3,7 @@
 //! Consensus therefore shares the node's port and threads, and sees every fault that a simulation injects.
 
 mod archive;
+mod certificate_gossip;
 mod clock;
 mod context;
 mod inbox;

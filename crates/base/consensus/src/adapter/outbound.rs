@@ -49,9 +49,26 @@ impl Outbound {
         sets.candidates.iter().copied().filter(|candidate| !recipients.contains(candidate)).collect()
     }
 
-    fn is_finalization(&self, bytes: &Bytes) -> bool {
-        let validator_count = self.route.as_ref().map_or(0, |route| route.validators.len());
-        matches!(Certificate::decode_cfg(bytes.clone(), &validator_count), Ok(Certificate::Finalization(_)))
+    /// Sends a certificate that simplex addresses to all of `peers`.
+    fn gossip_certificate(&self, mut peers: Vec<NodeId>, bytes: Bytes) {
+        let network = self.transport.0.network.clone();
+        let Some(route) = self.route.clone() else { return };
+        let Ok(certificate) = Certificate::decode_cfg(bytes.clone(), &route.validators.len()) else { return };
+        let candidates = self.list_other_candidates(&peers);
+        let deferred = route.gossip.defer_peers(&certificate, network.node_id(), &mut peers);
+        if matches!(certificate, Certificate::Finalization(_)) {
+            peers.extend(candidates);
+        }
+        let message = ConsensusMessage::Certificate(bytes);
+        network.broadcast(&peers, &message);
+        if !deferred.is_empty() {
+            network.runtime().clone().spawn(async move {
+                network.runtime().sleep(route.gossip.broadcast_delay).await;
+                if route.gossip.is_newest(&certificate) {
+                    network.broadcast(&deferred, &message);
+                }
+            });
+        }
     }
 }
 
@@ -97,11 +114,8 @@ impl CheckedSender for AddressedOutbound<'_> {
             return Unreliable::Rejected;
         }
         let bytes = Bytes::copy_from_slice(message.into().coalesce().as_ref());
-        if is_broadcast && matches!(outbound.channel, Channel::Block | Channel::Certificate) {
-            let candidates = outbound.list_other_candidates(&peers);
-            if !candidates.is_empty() && (outbound.channel == Channel::Block || outbound.is_finalization(&bytes)) {
-                peers.extend(candidates);
-            }
+        if is_broadcast && outbound.channel == Channel::Block {
+            peers.extend(outbound.list_other_candidates(&peers));
         }
         match outbound.channel {
             Channel::Vote => match outbound.record_vote(bytes.clone()) {
@@ -112,6 +126,7 @@ impl CheckedSender for AddressedOutbound<'_> {
                     return Unreliable::Rejected;
                 }
             },
+            Channel::Certificate if is_broadcast => outbound.gossip_certificate(peers, bytes),
             Channel::Certificate => shared.network.broadcast(&peers, &ConsensusMessage::Certificate(bytes)),
             Channel::Resolver => {
                 let epoch = EpochNumber(outbound.get_epoch_number());

@@ -25,8 +25,10 @@ use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
+use super::certificate_gossip::CertificateGossip;
 use super::inbox::{Inbox, QUEUE_CAPACITY};
 use super::outbound::Outbound;
+use crate::Config;
 use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
@@ -62,6 +64,7 @@ pub(super) struct EpochRoute {
     pub number: u64,
     pub validators: BTreeMap<NodeId, PublicKey>,
     pub observers: Option<VoteObservers>,
+    pub gossip: CertificateGossip,
     /// Votes, certificates and resolver messages.
     inboxes: [Inbox; 3],
 }
@@ -152,10 +155,13 @@ impl Transport {
         number: u64,
         validators: &Set<PublicKey>,
         observers: Option<VoteObservers>,
+        config: &Config,
     ) -> [(Outbound, Inbox); 3] {
         let inboxes = std::array::from_fn(|_| Inbox::new(validators.len()));
         let validators = validators.iter().map(|key| (key.into(), key.clone())).collect();
-        let route = Arc::new(EpochRoute { number, validators, observers, inboxes });
+        // Half of the margin remains for the peers that get a certificate late.
+        let gossip = CertificateGossip::new(config.block_time + config.timeout_margin / 2);
+        let route = Arc::new(EpochRoute { number, validators, observers, gossip, inboxes });
         let mut routes = self.0.routes.lock();
         routes.current = Some(route.clone());
         for (peer, messages) in std::mem::take(&mut routes.early_messages) {

@@ -241,7 +241,7 @@ impl RejoinGuard {
     pub async fn follow_log<T>(&self, certificates: &mut Inbox, marshal: &mut Marshal) -> T {
         let mut finalized_view = View::zero();
         while let Ok((_, bytes)) = certificates.recv().await {
-            // Every validator sends each certificate.
+            // Several validators send each certificate.
             let certificate = self.decode_certificate(Bytes::copy_from_slice(bytes.as_ref()));
             if let Some(certificate) = certificate.filter(|value| value.view() > finalized_view)
                 && self.is_valid_certificate(&certificate)

@@ -39,6 +39,11 @@ impl RejoinGuard {
         self.scheme.participants().iter().map(NodeId::from).filter(|&peer| peer != self.engine.network.node_id())
     }
 
+    /// Returns what distance adds to the first call on a new connection.
+    fn get_connection_delay(&self) -> Duration {
+        4 * Duration::from_millis(self.epoch.parameters.round_trip_ms.into())
+    }
+
     fn get_quorum(&self) -> usize {
         get_quorum(self.scheme.participants().len())
     }
@@ -59,6 +64,7 @@ impl RejoinGuard {
         let required_count = self.get_quorum() - usize::from(is_forced || !self.engine.vote_mark.is_copy());
         let mut votes = queries.by_ref().take(required_count).concat().await;
         let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
+        let timeout = timeout + self.get_connection_delay();
         let deadline = join(self.context.runtime().sleep(timeout), self.engine.stop_delay.wait_for_end());
         let (late_votes, followed_votes) =
             join(queries.take_until(deadline).concat(), self.fetch_followed_votes()).await;
@@ -95,7 +101,9 @@ impl RejoinGuard {
             (node, answer)
         };
         let mut calls = FuturesUnordered::from_iter(
-            followers.into_iter().map(|node| call_follower(node, FOLLOWER_TIMEOUT, Duration::ZERO)),
+            followers
+                .into_iter()
+                .map(|node| call_follower(node, FOLLOWER_TIMEOUT + self.get_connection_delay(), Duration::ZERO)),
         );
         while let Some((node, answer)) = calls.next().await {
             match answer {

@@ -42,13 +42,13 @@ impl Cluster {
     }
 
     /// Hands over to `members`, and returns the time between the entries around the boundary.
-    async fn hand_over(&mut self, members: &[usize]) -> u64 {
+    pub async fn hand_over(&mut self, members: &[usize]) -> u64 {
         self.prepare_members(members).await;
         let last_header = self.wait_for_epoch(self.plan_handover(members), members).await;
         self.read_header(members[0], last_header.log_index + 1).await.timestamp_ms - last_header.timestamp_ms
     }
 
-    fn stop_replica(&mut self, replica: usize) {
+    pub fn stop_replica(&mut self, replica: usize) {
         self.simulation.kill_process(&format_host(replica));
         self.logs.remove(&replica);
     }

@@ -1,6 +1,7 @@
 //! The log under crashes, power losses, and lost, old or full disks.
 
 mod catch_up;
+mod certificate_gossip;
 mod cluster;
 mod handovers;
 mod rejoin;

@@ -2,6 +2,7 @@
 
 mod newer_rules;
 mod retired_validators;
+mod sources;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,6 +33,7 @@ fn record_log(network: &TestNetwork) -> Vec<BaseUpdate> {
 fn record_entries(network: &TestNetwork, entry_count: usize, has_certificate: fn(usize) -> bool) -> Vec<BaseUpdate> {
     let id = network.id();
     let certificates = CertificateVerifier::new(id, &network.genesis.validators);
+    let signers = &network.validators[..get_quorum(network.validators.len())];
     let mut settlement = Settlement::from_genesis(&network.genesis).unwrap();
     let append_entry = |log_index: usize| {
         let request = FaultRequest { sequence: 1, fault: Fault::Reorg { depth: 3 } };
@@ -45,7 +47,7 @@ fn record_entries(network: &TestNetwork, entry_count: usize, has_certificate: fn
         BaseUpdate {
             header: transition.block.header,
             certificate: has_certificate(log_index)
-                .then(|| certificates.sign_certificate(&network.validators[..3], 1, settlement.head().hash)),
+                .then(|| certificates.sign_certificate(signers, 1, settlement.head().hash)),
             chains: transition.inputs.into_iter().map(prove_chain).collect(),
             registry: None,
             is_head: log_index == entry_count,

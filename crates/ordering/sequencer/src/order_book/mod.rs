@@ -177,6 +177,10 @@ impl OrderBook {
         )
     }
 
+    pub fn certificates(&self) -> &CertificatePool {
+        &self.certificates
+    }
+
     /// Adds a slot that comes from its signer. Returns `false` if it is known, obsolete or beyond a limit.
     pub fn insert_slot(&mut self, slot: Arc<Slot>, now: Instant) -> bool {
         let (tip, signer) = (slot.header.value.to_tip(), slot.header.signature.signer);

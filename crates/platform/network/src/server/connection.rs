@@ -42,6 +42,7 @@ impl Network {
     pub fn listen(&self, address: &str) -> io::Result<String> {
         let listener = self.runtime().listen(address)?;
         let local_address = listener.get_local_address()?;
+        self.serve_calls(|_, interlane_wire::Ping| std::future::ready(Ok(())));
         self.runtime().spawn(self.clone().accept_connections(listener));
         Ok(local_address)
     }

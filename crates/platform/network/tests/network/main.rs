@@ -356,3 +356,32 @@ fn refuses_a_response_list_above_the_maximum_length() {
         assert!(matches!(fetch_batches(MAX_REQUESTED_BATCHES + 1).await, Err(NetworkError::Malformed { .. })));
     });
 }
+
+#[test]
+fn the_nearest_peers_come_first_and_the_others_keep_their_order() {
+    Simulation::run(1, |simulation| async move {
+        let client = Network::new(simulation.runtime(), NetworkId::default(), NodeKey::from_secret([0; 32]));
+        let start_peer = |(index, latency_ms): (u8, u64)| {
+            let (host, key) = (format!("peer-{index}"), NodeKey::from_secret([index; 32]));
+            let link = LinkConfig { latency: Duration::from_millis(latency_ms), ..LinkConfig::default() };
+            simulation.set_link(&host, "driver", link);
+            client.set_address(key.id(), &host);
+            Network::new(&simulation.start_process(&host), NetworkId::default(), key.clone()).listen(&host).unwrap();
+            key.id()
+        };
+        let peers = Vec::from_iter((1..).zip([140, 80, 12, 1]).map(start_peer));
+        let sort_peers = async || {
+            let mut sorted = Vec::new();
+            for _ in 0..20 {
+                sorted = peers.clone();
+                client.sort_nearest_first(&mut sorted);
+                simulation.sleep(Duration::from_millis(500)).await;
+            }
+            sorted
+        };
+        assert_eq!(sort_peers().await, [2, 3, 0, 1].map(|index| peers[index]));
+        simulation.kill_process("peer-3");
+        simulation.set_link("peer-1", "driver", LinkConfig::default());
+        assert_eq!(sort_peers().await, [0, 2, 3, 1].map(|index| peers[index]));
+    });
+}

@@ -146,6 +146,23 @@ fn a_handover_waits_until_the_end_of_its_notice_is_finalized() {
 }
 
 #[test]
+fn a_proposer_cannot_hand_over_to_members_that_stopped_signalling_seconds_ago() {
+    for (group, delay_ms) in
+        [NodeGroup::Validators, STORAGE].into_iter().flat_map(|group| [(group, 2_000), (group, 2_200)])
+    {
+        let mut harness = Harness::with_genesis(|genesis| genesis.parameters.proof_window = 1_000);
+        let successors = harness.approve_replacement();
+        let signals = harness.sign_readiness(group, &successors);
+        harness.append_empty((delay_ms / harness.settlement.parameters().block_time_ms).try_into().unwrap());
+        if delay_ms == 2_000 {
+            harness.append(|_, builder| builder.add_readiness(signals));
+        } else {
+            assert!(matches!(harness.refuse_signals(signals), Error::ReadinessHeight { .. }));
+        }
+    }
+}
+
+#[test]
 fn a_handover_needs_recent_signals_of_each_added_key_and_of_a_quorum() {
     for group in [NodeGroup::Validators, STORAGE] {
         let mut harness = Harness::with_genesis(|genesis| genesis.parameters.proof_window = 8);

@@ -19,7 +19,7 @@ use crate::context::record_stage;
 
 /// A verifier with at most this many unhashed blocks skips none.
 const MAX_UNSKIPPED_BACKLOG: u64 = 3;
-/// Pause after which an attestation that has not led to a commitment is sent again.
+/// Pause, beyond two round trips, after which an attestation that has not led to a commitment is sent again.
 const REPEAT_INTERVAL: Duration = Duration::from_millis(150);
 
 /// Returns the next block to attest to after `last_number`, when blocks up to `tip_number` are executed.
@@ -79,7 +79,7 @@ impl ChainDriver {
         loop {
             let wait_for_repeat = async {
                 self.chain.wait_until(find_repeat).await;
-                self.node.runtime.sleep(REPEAT_INTERVAL).await;
+                self.node.runtime.sleep(REPEAT_INTERVAL + 2 * self.node.get_registry().get_round_trip()).await;
                 Vec::from_iter(find_repeat(&self.chain.read_progress()))
             };
             let (blocks, is_new) = tokio::select! {
