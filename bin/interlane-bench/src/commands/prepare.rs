@@ -57,6 +57,7 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
         governor_threshold,
         leaders,
         storage_groups,
+        term_length,
         rollups: placed_rollups,
         ..
     } = Topology::read(&arguments.topology)?;
@@ -68,6 +69,7 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
         governor_threshold,
         leaders,
         storage_groups,
+        term_length,
         ..derive_spec(&workload).create_topology()?
     };
     for rollup in &mut topology.rollups {

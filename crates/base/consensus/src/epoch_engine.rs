@@ -66,7 +66,7 @@ impl EpochEngine {
         engine.progress.is_voting.store(is_member && is_unused, Ordering::Relaxed);
         guard.refuse_peers();
         if !is_member {
-            let channels = engine.transport.open_epoch_channels(epoch.number, &keys, None, &config);
+            let channels = engine.transport.open_epoch_channels(&epoch, &keys, None, &config);
             return Ok(Self { guard, member: None, channels });
         }
         let validators = Arc::<[_]>::from_iter(keys.iter().map(NodeId::from));
@@ -81,7 +81,7 @@ impl EpochEngine {
         let received_votes = ReceivedVotes::serve_peers(network, &context, &epoch, view_timeouts.clone())?;
         // A peer may vote as soon as it has this node's answer, so the channels are opened at once.
         let observers = VoteObservers { received_votes, view_timeouts: view_timeouts.clone() };
-        let channels = engine.transport.open_epoch_channels(epoch.number, &keys, Some(observers), &config);
+        let channels = engine.transport.open_epoch_channels(&epoch, &keys, Some(observers), &config);
         let journal = if is_unused { None } else { Some(guard.read_journal().await?) };
         Ok(Self { guard, member: Some(Member { config, validators, view_timeouts, journal }), channels })
     }

@@ -26,13 +26,16 @@ pub(crate) struct LeaderSchedule {
     epoch_number: u64,
     validator_count: u64,
     terms: Terms,
+    round_trip: Duration,
 }
 
 impl LeaderSchedule {
     /// A term ends if one of its views has no finalization after `stall_timeout`.
     pub fn new(epoch: &ValidatorEpoch, block_time: Duration, stall_timeout: Duration) -> Self {
         let round_trip = Duration::from_millis(epoch.parameters.round_trip_ms.into());
-        let view_count = (round_trip.div_duration_f64(block_time).ceil() as u64 + 1).max(MIN_OPTIMISTIC_VIEW_COUNT);
+        // A term's first proposal waits for its parent's notarization, and so has its own only after two round trips.
+        let view_count =
+            ((2 * round_trip).div_duration_f64(block_time).ceil() as u64 + 1).max(MIN_OPTIMISTIC_VIEW_COUNT);
         let terms = match NonZeroU32::new(epoch.parameters.term_length).filter(|length| length.get() > 1) {
             Some(length) => {
                 let lookahead = ViewDelta::new(view_count.min(length.get().into()));
@@ -40,7 +43,7 @@ impl LeaderSchedule {
             }
             None => Terms::rotating(),
         };
-        Self { epoch_number: epoch.number, validator_count: epoch.validators.len() as u64, terms }
+        Self { epoch_number: epoch.number, validator_count: epoch.validators.len() as u64, terms, round_trip }
     }
 
     pub fn get_validator_count(&self) -> usize {
@@ -64,6 +67,11 @@ impl LeaderSchedule {
     /// Returns whether a late proposal in `view` may be due to the previous term, and not to its own leader.
     pub fn is_term_opening(&self, view: u64) -> bool {
         self.get_term_length() > 1 && view.saturating_sub(1) % self.get_term_length() < OPENING_VIEW_COUNT
+    }
+
+    /// Returns the time that the log loses by skipping a term across regions. It is absent without terms or regions.
+    pub fn find_skip_cost(&self) -> Option<Duration> {
+        (self.get_term_length() > 1 && !self.round_trip.is_zero()).then_some(self.round_trip)
     }
 
     /// Returns the distance from a leader's previous proposal, for a view that does not open a term.

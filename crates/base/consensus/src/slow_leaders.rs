@@ -47,6 +47,8 @@ pub(crate) struct SlowLeaders {
     leaders: Vec<Leader>,
     /// The newest view whose turn has been timed, and when it was last seen to advance.
     last_turn: (u64, Instant),
+    /// The newest timed view that opens a term, and when its proposal arrived.
+    term_opening: (u64, Instant),
     /// The time from this node's last proposal to its notarization.
     round_trip: Duration,
     entered_view: u64,
@@ -64,6 +66,7 @@ impl SlowLeaders {
             own_index,
             leaders,
             last_turn,
+            term_opening: last_turn,
             round_trip: MAX_DELAY,
             entered_view: 0,
             skipped_view: None,
@@ -123,13 +126,23 @@ impl SlowLeaders {
         let round_length = self.schedule.count_views_since_last_turn();
         let leader = &mut self.leaders[index];
         let round_time = now - std::mem::replace(&mut leader.last_turn_at, now);
+        if self.schedule.is_term_opening(view) {
+            self.term_opening = (view, now);
+        }
         // A validator that has never voted is still starting.
         let is_judged = self.skipped_view != Some(view) && !self.schedule.is_term_opening(view);
         if view == previous_view + 1 && is_judged && leader.last_vote_view > 0 {
             let has_lost_block = round_time > self.block_time * round_length + self.block_time / 2;
             let allowed_delay =
                 MAX_DELAY.min(MIN_DELAY + if has_lost_block { Duration::ZERO } else { self.round_trip });
-            let is_late = now - previous_at > self.block_time + allowed_delay;
+            let is_late = match (self.schedule.find_skip_cost(), self.term_opening) {
+                // A skip pays only if the term as a whole loses more.
+                (Some(skip_cost), (opening_view, opened_at)) => {
+                    self.schedule.get_term_end(opening_view) >= view
+                        && now - opened_at > self.block_time * (view - opening_view) as u32 + MIN_DELAY + skip_cost
+                }
+                (None, _) => now - previous_at > self.block_time + allowed_delay,
+            };
             leader.late_turns = (leader.late_turns << 1 | u8::from(is_late)) & RECENT_TURNS_MASK;
             leader.is_on_probation &= leader.late_turns != 0;
         }
@@ -223,6 +236,27 @@ mod tests {
             is_skipped
         });
         assert_eq!(first_skipped, Some(13));
+    }
+
+    #[test]
+    fn across_regions_a_leader_is_skipped_only_if_its_term_loses_more_than_a_skip() {
+        let parameters = interlane_primitives::ConsensusParameters::for_round_trip(140, 50);
+        let validators = vec![Default::default(); 4];
+        let epoch = interlane_primitives::ValidatorEpoch { validators, parameters, ..Default::default() };
+        let schedule = LeaderSchedule::new(&epoch, BLOCK_TIME, Duration::MAX);
+        let find_first_skip = |get_delay_ms: fn(u64) -> u64| {
+            let (mut judge, mut now) = (SlowLeaders::new(schedule, 0, BLOCK_TIME), Instant::default());
+            (1..200).find(|&view| {
+                let is_skipped = judge.enter_view(view, now);
+                let delay_ms = if schedule.get_leader_index(view) == 2 { get_delay_ms(view % 8) } else { 0 };
+                now += BLOCK_TIME + Duration::from_millis(delay_ms);
+                (0..4).for_each(|index| judge.record_vote(index, view, VoteKind::Notarize, now));
+                judge.record_certificate(view, true, now);
+                is_skipped
+            })
+        };
+        assert_eq!(find_first_skip(|position| if [3, 4].contains(&position) { 75 } else { 0 }), None);
+        assert_eq!(find_first_skip(|_| 75), Some(15));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use interlane_wire::Refusal;
 use interlane_wire::base::{CompressedBaseUpdate, SubscribeBase, SubscribeCompressedBase};
 use tracing::{debug, warn};
 
-use crate::source_selection::{RETAINED_SOURCE_COUNT, SourceLag, Trial, TrialStep};
+use crate::source_selection::{ExpectedArrival, RETAINED_SOURCE_COUNT, SourceLag, TrialStep, Trials};
 use crate::update_queue::{ProvedHashes, UpdateQueue};
 use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, VerificationError};
 
@@ -24,7 +24,8 @@ use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, Verification
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// Keeps a validator that floods the feed from starving the other sources.
 const MAX_UPDATES_PER_POLL: usize = 1024;
-/// A feed returns to f+1 sources after this long, plus four block times and a round trip, without a block.
+/// A feed returns to f+1 sources after this long, plus four block times and a round trip, without a block, or
+/// once its blocks are twice that late.
 const STALL_TIMEOUT: Duration = Duration::from_millis(200);
 
 /// One subscription of a feed.
@@ -57,7 +58,8 @@ pub struct BaseFeed {
     /// The epoch whose validators are the sources.
     epoch: Arc<ValidatorEpoch>,
     sources: Vec<Source>,
-    trial: Trial,
+    trials: Trials,
+    expected_arrival: ExpectedArrival,
     /// Runs from the last block, while the feed has fewer than f+1 sources.
     stall_timer: Option<Sleep>,
     /// Blocks above the head that need no certificate.
@@ -76,7 +78,8 @@ impl BaseFeed {
         let mut feed = Self {
             epoch: client.get_epoch(),
             sources: Vec::new(),
-            trial: Trial::new(client.runtime().now()),
+            trials: Trials::start(client.runtime().now()),
+            expected_arrival: ExpectedArrival::default(),
             stall_timer: None,
             client,
             view,
@@ -129,7 +132,8 @@ impl BaseFeed {
         self.sources.iter_mut().for_each(|source| source.lag.record_head(now));
         self.sources[index].lag.record_delivery(now);
         if self.has_caught_up && self.has_trials() {
-            match self.trial.record_block(round_trip, now) {
+            match self.trials.record_block(round_trip, now) {
+                Some(TrialStep::AddSource) => self.add_sources(RETAINED_SOURCE_COUNT + 1),
                 Some(TrialStep::StartMeasurement) => {
                     self.sources.iter_mut().for_each(|source| source.lag.start_measurement(now));
                 }
@@ -138,10 +142,13 @@ impl BaseFeed {
             }
         }
         let timeout = STALL_TIMEOUT + 4 * self.client.light_client().parameters().block_time() + round_trip;
-        self.stall_timer = (self.sources.len() < self.count_with_one_correct()).then(|| runtime.sleep(timeout));
+        let expected_at = self.expected_arrival.record_block(self.view.head().header.timestamp_ms, now);
+        let deadline = now.min(expected_at + timeout) + timeout;
+        self.stall_timer = (self.sources.len() < self.count_with_one_correct()).then(|| runtime.sleep_until(deadline));
     }
 
-    /// Keeps the sources that have sent the last `block_count` blocks first, and starts the next trial.
+    /// Keeps the sources that have sent the last `block_count` blocks first. The next trial starts at once unless both
+    /// were retained before and are timely.
     fn select_sources(&mut self, block_count: u32, now: Instant) {
         let own_id = self.client.network().node_id();
         self.sources.sort_by_key(|source| {
@@ -149,8 +156,13 @@ impl BaseFeed {
         });
         let dropped = self.sources.drain(RETAINED_SOURCE_COUNT.min(self.sources.len())..);
         self.idle_validators.extend(dropped.filter_map(|source| source.find_peer()));
+        let is_settled = |source: &Source| source.lag.is_retained && source.lag.compute_rank(block_count, now) == 0;
+        let should_rest = self.sources.iter().all(is_settled);
         self.sources.iter_mut().for_each(|source| source.lag.is_retained = true);
-        self.add_sources(RETAINED_SOURCE_COUNT + 1);
+        if !should_rest {
+            self.trials = Trials::start(now);
+            self.add_sources(RETAINED_SOURCE_COUNT + 1);
+        }
     }
 
     /// Returns the chain as of the last event.
@@ -186,7 +198,7 @@ impl BaseFeed {
         }
         if self.stall_timer.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
             metrics::counter!("interlane_feed_stall_timeouts_total").increment(1);
-            self.trial = Trial::new(self.client.runtime().now());
+            (self.trials, self.expected_arrival) = (Trials::start(self.client.runtime().now()), Default::default());
             self.add_sources(self.count_with_one_correct());
             context.waker().wake_by_ref();
         }

@@ -1,8 +1,8 @@
 //! Which validators a feed subscribes to.
 //!
 //! One of f+1 sources is correct, but each sends every block. A current feed therefore keeps only the two that deliver
-//! first, and tries a further validator beside them, a different one every second. So it also finds those of its own
-//! region. See `journal/decisions/validator-traffic.md`.
+//! first, and regularly tries a different third one beside them. So it also finds those of its own region.
+//! See `journal/decisions/validator-traffic.md`.
 
 use std::time::Duration;
 
@@ -12,6 +12,8 @@ use interlane_runtime::Instant;
 pub(crate) const RETAINED_SOURCE_COUNT: usize = 2;
 /// The duration of each half of a trial. The first lets the new source connect and catch up.
 const PHASE_DURATION: Duration = Duration::from_millis(500);
+/// The pause after a trial that has found no better source.
+const REST_DURATION: Duration = Duration::from_secs(3);
 /// Smaller differences in the lag of a block do not count, or all feeds would choose the same validators.
 const LAG_RESOLUTION: Duration = Duration::from_millis(10);
 
@@ -51,32 +53,63 @@ impl SourceLag {
     }
 }
 
-/// What a block changes in a [`Trial`].
+/// What a block changes in the [`Trials`].
 pub(crate) enum TrialStep {
+    AddSource,
     StartMeasurement,
     SelectSources { block_count: u32 },
 }
 
-/// It advances only with blocks, so each half has at least one.
-pub(crate) struct Trial {
-    phase_started_at: Instant,
-    /// The blocks of the measured half, once that has begun.
-    block_count: Option<u32>,
+#[derive(Clone, Copy)]
+enum Phase {
+    Rest,
+    Connection,
+    Measurement { block_count: u32 },
 }
 
-impl Trial {
-    pub fn new(now: Instant) -> Self {
-        Self { phase_started_at: now, block_count: None }
+/// They advance only with blocks, so each phase has at least one.
+pub(crate) struct Trials {
+    phase: Phase,
+    phase_started_at: Instant,
+}
+
+impl Trials {
+    /// Starts a trial of the sources that the feed has.
+    pub fn start(now: Instant) -> Self {
+        Self { phase: Phase::Connection, phase_started_at: now }
     }
 
-    /// `round_trip` lengthens the trial for a connection's handshake.
+    /// `round_trip` lengthens the phases for a connection's handshake.
     pub fn record_block(&mut self, round_trip: Duration, now: Instant) -> Option<TrialStep> {
-        self.block_count = self.block_count.map(|count| count + 1);
-        if now - self.phase_started_at < PHASE_DURATION.max(4 * round_trip) {
-            return None;
+        if let Phase::Measurement { block_count } = &mut self.phase {
+            *block_count += 1;
         }
-        let block_count = self.block_count;
-        *self = Self { phase_started_at: now, block_count: block_count.xor(Some(0)) };
-        Some(block_count.map_or(TrialStep::StartMeasurement, |block_count| TrialStep::SelectSources { block_count }))
+        let (duration, next_phase, step) = match self.phase {
+            Phase::Rest => (REST_DURATION, Phase::Connection, TrialStep::AddSource),
+            Phase::Connection => (PHASE_DURATION, Phase::Measurement { block_count: 0 }, TrialStep::StartMeasurement),
+            Phase::Measurement { block_count } => {
+                (PHASE_DURATION, Phase::Rest, TrialStep::SelectSources { block_count })
+            }
+        };
+        (now - self.phase_started_at >= duration.max(4 * round_trip)).then(|| {
+            *self = Self { phase: next_phase, phase_started_at: now };
+            step
+        })
+    }
+}
+
+/// When the feed's head would have arrived, had it been as timely as the earliest block since the last reset.
+///
+/// Sources that delay each block a little more than the last never cause a long pause, but fall behind this time.
+#[derive(Default)]
+pub(crate) struct ExpectedArrival(Option<(u64, Instant)>);
+
+impl ExpectedArrival {
+    /// Records that the block with `timestamp_ms` has arrived at `now`, and returns its expected time.
+    pub fn record_block(&mut self, timestamp_ms: u64, now: Instant) -> Instant {
+        let extrapolate = |(previous_ms, previous_at): (u64, Instant)| {
+            previous_at + Duration::from_millis(timestamp_ms.saturating_sub(previous_ms)).min(now - previous_at)
+        };
+        self.0.insert((timestamp_ms, self.0.map_or(now, extrapolate))).1
     }
 }

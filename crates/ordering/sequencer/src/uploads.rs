@@ -100,6 +100,7 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
     // Storage nodes can be behind the head, so a raised lifetime is used only once its activation is finalized.
     let lifetime = sequencer.parameters().get_effective(&view.finalized().header).certificate_lifetime;
     let expiry_height = view.head().header.height.saturating_add(lifetime);
+    let has_regions = !view.registry().get_round_trip().is_zero();
     let mut groups = BTreeMap::<u16, Vec<(UploadBatches, usize)>>::new();
     for CutBatch { chain, items, gas, min_anchor, .. } in batches {
         // A reorg can drop the block that added the chain.
@@ -111,6 +112,8 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
             upload.batches.len() < MAX_MANIFEST_BATCHES
                 && *byte_count + batch.0.len() <= MAX_UPLOAD_BYTES
                 && are_anchors_within_limit(min_anchors)
+                // Each slot that takes a batch repeats its whole certificate, and regions have several slots in a block.
+                && (!has_regions || (upload.manifest.batches[0].min_anchor == 0) == (min_anchor == 0))
         };
         let (mut upload, byte_count) = uploads.pop_if(has_room).unwrap_or_else(|| {
             let manifest = Manifest { storage_group: spec.storage_group, expiry_height, batches: Vec::new() };

@@ -14,7 +14,7 @@ const MAX_EXPANSION_RATIO: usize = 256;
 
 /// Writes the compressed encoding of `value`.
 pub fn compress_field<T: BorshSerialize>(value: &T, writer: &mut impl Write) -> io::Result<()> {
-    lz4_flex::compress_prepend_size(&codec::encode(value)).serialize(writer)
+    CompressedField::compress_bytes(&codec::encode(value)).serialize(writer)
 }
 
 /// Reads the output of [`compress_field`], which may be untrusted.
@@ -27,6 +27,11 @@ pub fn decompress_field<T: BorshDeserialize>(reader: &mut impl Read) -> io::Resu
 pub struct CompressedField(pub Vec<u8>);
 
 impl CompressedField {
+    /// Compresses `bytes`, which [`Self::decompress_bytes`] restores.
+    pub fn compress_bytes(bytes: &[u8]) -> Self {
+        Self(lz4_flex::compress_prepend_size(bytes))
+    }
+
     /// Returns the stated length of the encoding, which [`Self::decompress_bytes`] never exceeds.
     pub fn get_uncompressed_length(&self) -> usize {
         lz4_flex::block::uncompressed_size(&self.0).map_or(0, |(length, _)| length)

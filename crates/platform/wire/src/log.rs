@@ -6,6 +6,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Block, Bytes, Handover, Hash};
 
+use crate::compression::CompressedField;
+
 crate::define_methods! {
     150: ConsensusMessage => (),
     151: BlockMessage => (),
@@ -15,6 +17,7 @@ crate::define_methods! {
     155: GetLogEntries => Vec<LogEntry>; max_elements = MAX_LOG_ENTRIES,
     156: GetNewestFinalization => Option<(Hash, Bytes)>,
     157: GetHandovers => Vec<Handover>; max_elements = MAX_HANDOVERS,
+    159: CompressedBlockMessage => (),
     160: HasIntactLog => bool,
 }
 
@@ -55,6 +58,10 @@ pub enum ConsensusMessage {
 /// Notification: a proposed block. It is a method of its own, so that it delays no vote.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct BlockMessage(pub Bytes);
+
+/// Notification: the bytes of a [`BlockMessage`], compressed, as it is sent between regions.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct CompressedBlockMessage(pub CompressedField);
 
 /// Notification: a request for a missed block, or its answer.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]

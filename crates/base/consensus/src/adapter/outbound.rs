@@ -10,7 +10,8 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{CheckedSender, LimitedSender, Recipients};
 use commonware_runtime::IoBufs;
 use interlane_primitives::NodeId;
-use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage, EpochNumber};
+use interlane_wire::compression::CompressedField;
+use interlane_wire::log::{BackfillMessage, BlockMessage, CompressedBlockMessage, ConsensusMessage, EpochNumber};
 
 use super::transport::{Channel, EpochRoute, Transport, decode_vote};
 use crate::certificate::Certificate;
@@ -131,6 +132,9 @@ impl CheckedSender for AddressedOutbound<'_> {
             Channel::Resolver => {
                 let epoch = EpochNumber(outbound.get_epoch_number());
                 shared.network.broadcast(&peers, &ConsensusMessage::Resolver(bytes, epoch));
+            }
+            Channel::Block if shared.has_regions() => {
+                shared.network.broadcast(&peers, &CompressedBlockMessage(CompressedField::compress_bytes(&bytes)));
             }
             Channel::Block => shared.network.broadcast(&peers, &BlockMessage(bytes)),
             Channel::Backfill => {

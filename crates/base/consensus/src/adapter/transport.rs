@@ -19,9 +19,9 @@ use commonware_p2p::{self as p2p, PeerSetUpdate, TrackedPeers};
 use commonware_utils::channel::ring;
 use commonware_utils::ordered::Set;
 use interlane_network::Network;
-use interlane_primitives::NodeId;
+use interlane_primitives::{NodeId, ValidatorEpoch};
 use interlane_runtime::Instant;
-use interlane_wire::log::{BackfillMessage, BlockMessage, ConsensusMessage};
+use interlane_wire::log::{BackfillMessage, BlockMessage, CompressedBlockMessage, ConsensusMessage};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 
@@ -40,6 +40,7 @@ use crate::vote_mark::{VoteId, VoteMark};
 
 /// A certificate of a thousand validators fits.
 const MAX_CONTROL_MESSAGE_BYTES: usize = 128 * 1024;
+const MAX_BULK_MESSAGE_BYTES: usize = MAX_CONTROL_MESSAGE_BYTES + MAX_ENTRY_BYTES;
 /// How long a peer that sent an invalid or conflicting message is ignored.
 const BLOCK_DURATION: Duration = Duration::from_secs(10);
 
@@ -65,6 +66,8 @@ pub(super) struct EpochRoute {
     pub validators: BTreeMap<NodeId, PublicKey>,
     pub observers: Option<VoteObservers>,
     pub gossip: CertificateGossip,
+    /// Whether the epoch has a `round_trip_ms`, which no program without [`CompressedBlockMessage`] can follow.
+    has_regions: bool,
     /// Votes, certificates and resolver messages.
     inboxes: [Inbox; 3],
 }
@@ -121,6 +124,14 @@ impl Transport {
             count_if_dropped(receiver.enqueue_bulk_message(&receiver.blocks, peer, bytes));
         });
         let receiver = shared.clone();
+        network.serve_notifications(move |peer, CompressedBlockMessage(field)| {
+            let decompress = || field.decompress_bytes(MAX_BULK_MESSAGE_BYTES).ok();
+            let bytes = receiver.peers.contains_peer(peer).then(decompress).flatten();
+            count_if_dropped(
+                bytes.is_some_and(|bytes| receiver.enqueue_bulk_message(&receiver.blocks, peer, bytes.into())),
+            );
+        });
+        let receiver = shared.clone();
         network.serve_notifications(move |peer, BackfillMessage(bytes)| {
             let is_queued = receiver.enqueue_bulk_message(&receiver.backfill, peer, bytes.clone());
             count_if_dropped(is_queued);
@@ -149,19 +160,20 @@ impl Transport {
         (Outbound::new(self.clone(), Channel::Backfill, None), self.0.backfill.clone())
     }
 
-    /// Returns the vote, certificate and resolver channels of epoch `number`. Those of earlier epochs get no more messages.
+    /// Returns the vote, certificate and resolver channels of `epoch`. Those of earlier epochs get no more messages.
     pub fn open_epoch_channels(
         &self,
-        number: u64,
+        epoch: &ValidatorEpoch,
         validators: &Set<PublicKey>,
         observers: Option<VoteObservers>,
         config: &Config,
     ) -> [(Outbound, Inbox); 3] {
+        let (number, has_regions) = (epoch.number, epoch.parameters.round_trip_ms > 0);
         let inboxes = std::array::from_fn(|_| Inbox::new(validators.len()));
         let validators = validators.iter().map(|key| (key.into(), key.clone())).collect();
         // Half of the margin remains for the peers that get a certificate late.
         let gossip = CertificateGossip::new(config.block_time + config.timeout_margin / 2);
-        let route = Arc::new(EpochRoute { number, validators, observers, gossip, inboxes });
+        let route = Arc::new(EpochRoute { number, validators, observers, gossip, has_regions, inboxes });
         let mut routes = self.0.routes.lock();
         routes.current = Some(route.clone());
         for (peer, messages) in std::mem::take(&mut routes.early_messages) {
@@ -176,6 +188,10 @@ impl Transport {
 }
 
 impl Shared {
+    pub fn has_regions(&self) -> bool {
+        self.routes.lock().current.as_ref().is_some_and(|route| route.has_regions)
+    }
+
     pub fn is_blocked(&self, peer: NodeId) -> bool {
         self.blocked_until.lock().get(&peer).is_some_and(|&until| self.network.runtime().now() < until)
     }
@@ -213,7 +229,7 @@ impl Shared {
     }
 
     fn enqueue_bulk_message(&self, inbox: &Inbox, peer: NodeId, bytes: Bytes) -> bool {
-        bytes.len() <= MAX_CONTROL_MESSAGE_BYTES + MAX_ENTRY_BYTES
+        bytes.len() <= MAX_BULK_MESSAGE_BYTES
             && self.peers.contains_peer(peer)
             && !self.is_blocked(peer)
             && peer.to_public_key().is_some_and(|key| inbox.push_message(&key, bytes, QUEUE_CAPACITY))

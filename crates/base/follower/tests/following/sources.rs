@@ -28,7 +28,7 @@ impl Validators {
         registry.addresses.extend((0..).zip(&ids).map(|(index, &id)| (id, format!("base-{index}:1"))));
         (registry.chains[0].verifiers, registry.chains[0].threshold) = (ids.clone(), 5);
         network.genesis.validators = ids;
-        let log = Arc::new(record_entries(&network, 500, |_| true));
+        let log = Arc::new(record_entries(&network, 1_100, |_| true));
         let runtime = simulation.runtime().clone();
         let validators =
             Arc::new(Self { started_at: runtime.now(), runtime, delays: Mutex::default(), senders: Mutex::default() });
@@ -76,17 +76,16 @@ impl Validators {
 }
 
 #[test]
-fn a_current_feed_has_three_sources_and_finds_the_nearest() {
+fn a_current_feed_has_few_sources_and_finds_the_nearest() {
     for seed in 0..3 {
         Simulation::run(seed, |simulation| async move {
             let (validators, mut feed) = Validators::start(&simulation);
-            validators.delays.lock()[1..].fill(Duration::from_millis(40));
-            validators.measure_max_delay(&mut feed, 300).await;
-            let max_delay = validators.measure_max_delay(&mut feed, 500).await;
+            validators.delays.lock()[2..].fill(Duration::from_millis(40));
+            validators.measure_max_delay(&mut feed, 900).await;
+            let max_delay = validators.measure_max_delay(&mut feed, 1_100).await;
             assert!(max_delay < Duration::from_millis(5), "seed {seed}: {max_delay:?}");
-            // A new source also repeats the unfinalized blocks.
-            let copy_count = validators.count_copies(300..500);
-            assert!((3 * 200..=3 * 200 + 60).contains(&copy_count), "seed {seed}: {copy_count} copies");
+            let copy_count = validators.count_copies(900..1_100);
+            assert!((2 * 200 + 20..=2 * 200 + 80).contains(&copy_count), "seed {seed}: {copy_count} copies");
         });
     }
 }
@@ -98,13 +97,29 @@ fn a_feed_leaves_sources_that_all_stop_or_all_become_late() {
             let (validators, mut feed) = Validators::start(&simulation);
             validators.measure_max_delay(&mut feed, 110).await;
             let sources = validators.senders.lock()[&109].clone();
-            assert_eq!(sources.len(), 3);
+            assert!(sources.len() <= 3);
             sources.iter().for_each(|&index| validators.delays.lock()[index] = Duration::from_millis(delay_ms));
-            let max_delay = validators.measure_max_delay(&mut feed, 140).await;
+            let max_delay = validators.measure_max_delay(&mut feed, 200).await;
             assert!((250..max_delay_ms).contains(&max_delay.as_millis()), "seed {seed}: {max_delay:?}");
             let max_delay = validators.measure_max_delay(&mut feed, 500).await;
             assert!(max_delay < Duration::from_millis(5), "seed {seed}: {max_delay:?}");
-            assert!(validators.count_copies(300..500) <= 3 * 200 + 60);
+            assert!(validators.count_copies(300..500) <= 3 * 200);
+        });
+    }
+}
+
+#[test]
+fn sources_that_delay_each_block_a_little_more_gain_less_than_a_second() {
+    for seed in 0..3 {
+        Simulation::run(seed, |simulation| async move {
+            let (validators, mut feed) = Validators::start(&simulation);
+            validators.measure_max_delay(&mut feed, 110).await;
+            let (sources, mut max_delay) = (validators.senders.lock()[&109].clone(), Duration::ZERO);
+            for log_index in 111..200 {
+                sources.iter().for_each(|&index| validators.delays.lock()[index] += Duration::from_millis(200));
+                max_delay = max_delay.max(validators.measure_max_delay(&mut feed, log_index).await);
+            }
+            assert!((400..820).contains(&max_delay.as_millis()), "seed {seed}: {max_delay:?}");
         });
     }
 }
