@@ -410,9 +410,11 @@ impl Relayer {
         let head = &self.view.head().header;
         let queue = queues.entry(id).or_default();
         let block_count = queue.set_counts(backlog.end, backlog.start, head);
-        // A backup only samples the records, which can add one block.
-        let age_blocks =
-            queue.take_consumed_height().map_or(0, |height| head.finalized.height.saturating_sub(height + 1));
+        // A backup only samples the records, which can add one block. Distance adds up to two round trips.
+        let unavoidable_blocks = 1 + 2 * self.timeouts.count_round_trip_blocks();
+        let age_blocks = queue
+            .take_consumed_height()
+            .map_or(0, |height| head.finalized.height.saturating_sub(height + unavoidable_blocks));
         if let Some(block_count) = block_count {
             let delay_blocks = block_count.saturating_sub(self.parameters.finality_depth);
             self.timeouts.record_delay(delay_blocks);

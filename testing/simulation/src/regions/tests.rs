@@ -19,8 +19,7 @@ fn three_regions_add_little_to_the_network_limit() {
 #[test]
 fn no_timeout_fires_at_round_trips_of_up_to_350_ms() {
     let report = simulate_options("--layout distant-regions");
-    for fragment in ["reroute", "takeover", "epoch_votes", "skipped_views", "changes", "resubmitted", "stall_timeouts"]
-    {
+    for fragment in ["relayer_timeouts", "epoch_votes", "skipped_views", "changes", "resubmitted", "stall_timeouts"] {
         assert_eq!(report.counters.sum_matching(fragment), 0, "{fragment}: {report}");
     }
     assert_eq!(report.compute_bytes_per_block(PostDeliveries::ID), 0, "{report}");
