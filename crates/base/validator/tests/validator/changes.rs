@@ -113,10 +113,10 @@ fn a_handover_does_not_count_the_signal_of_a_node_that_has_stopped() {
         cluster.finalize_blocks(20).await;
 
         for (signers, expected_epoch) in [(&new_keys[..1], 0), (&new_keys[1..], 0), (&new_keys[..], 1)] {
-            let finalized = cluster.feed.view().finalized().clone();
+            let registry = cluster.feed.view().finalized().registry.clone();
+            let finalized_height = cluster.validators[&0].0.get_head().finalized.height;
             for key in signers {
-                let readiness =
-                    finalized.registry.create_readiness(NodeGroup::Validators, key.id(), finalized.header.height);
+                let readiness = registry.create_readiness(NodeGroup::Validators, key.id(), finalized_height);
                 let signal = PostReadiness(key.sign(cluster.keys.id(), readiness.unwrap()));
                 cluster.get_network(key).broadcast(&cluster.keys.genesis.validators, &signal);
             }
