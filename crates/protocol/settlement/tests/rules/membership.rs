@@ -153,7 +153,7 @@ fn a_proposer_cannot_hand_over_to_members_that_stopped_signalling_seconds_ago() 
         let mut harness = Harness::with_genesis(|genesis| genesis.parameters.proof_window = 1_000);
         let successors = harness.approve_replacement();
         let signals = harness.sign_readiness(group, &successors);
-        harness.append_empty((delay_ms / harness.settlement.parameters().block_time_ms).try_into().unwrap());
+        harness.append_empty(delay_ms / harness.settlement.parameters().block_time_ms);
         if delay_ms == 2_000 {
             harness.append(|_, builder| builder.add_readiness(signals));
         } else {
