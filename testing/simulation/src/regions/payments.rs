@@ -58,7 +58,10 @@ impl Payments {
 
     pub fn create_allocation(&self) -> Allocation {
         let addresses = self.wallets.iter().map(Wallet::address).collect();
-        Allocation { groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])] }
+        Allocation {
+            groups: vec![AccountGroup::new(addresses, vec![(AssetIndex::NATIVE, 1 << 60)])],
+            ..Allocation::default()
+        }
     }
 
     pub fn watch_chains(&self, cluster: &Cluster) {
