@@ -146,6 +146,12 @@ groups:
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} cannot prune, because the floor does not move; see `interlane registry` and the archivers"
+      - alert: InterlaneSnapshotAwaited
+        expr: max by (chain) (interlane_base_snapshot_awaited) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "No node can prune until chain {{ $labels.chain }} has a snapshot; start a verifier of it, or freeze it and set new verifiers"
       - alert: InterlaneStorageGap
         expr: interlane_storage_gap_blocks > 0
         for: 15m

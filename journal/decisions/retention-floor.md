@@ -25,7 +25,7 @@ input stopped all pruning, and two attempts to fix that [lost the input](../bugs
    would have kept below the floor, as far as peers supply it, but that is no promise of the protocol.
 9. **The header after each multiple of 256** has the hash of the settlement snapshot there, so one peer suffices to rebuild a validator.
 10. **Activation.** Until the floor first moves, no node prunes, and the snapshots of earlier releases stay. The first move waits until every chain with a block committed before version 4 has a snapshot at or below it,
-    because its earlier inputs may be gone. Until then a rebuilt node starts where f+1 validators have pruned, as before.
+    because its earlier inputs may be gone. Governors and f+1 validators can waive that for a frozen rollup, with `AbandonHistory`. Until then a rebuilt node starts where f+1 validators have pruned, as before.
 11. **Storage members.** A pending member signals readiness only while rule 7 holds for it. Former members' signals do not count. A snapshot that is recorded just before a handover keeps a correct holder, for the same reason as a batch.
 
 ## Options
@@ -69,6 +69,8 @@ Nodes prune at once, and are rebuilt in any order, on a new and on an upgraded n
 - Two ported tests of a halted log failed, because a validator now prunes as soon as the log resumes. The old ones had kept pruning still by accident: a restarted validator had no mock storage node to ask.
 - A second planted bug, which dropped a chain's origin from the table, was discarded by reading. The chain then pins everything from its genesis, which costs disk and loses nothing.
 - A storage node that the floor overtook while it was catching up could stay ready on the pins of an older floor. Found by reading.
+- A model's review found that a rollup whose committed state nobody can produce would hold an upgraded network's first floor forever. Taking its old snapshots as its origin was rejected by reading: their block numbers are
+  the word of the same verifiers, so the inputs after them may be gone, and validators could never complete their pins. Passing it unasked would lose a rollup that has only lost its nodes. So that is an explicit change.
 
 ## Costs and limits
 

@@ -7,7 +7,7 @@ use interlane_client::text::escape_json;
 use interlane_follower::{BaseClient, FetchError, FinalizedState, VerificationError};
 use interlane_launcher::{create_endpoint, create_network_file};
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainSet};
+use interlane_primitives::{ChainId, ChainSet, Hash};
 use interlane_rpc_types::{ChainEntry, Encoded, NetworkFile};
 use interlane_runtime::Runtime;
 use interlane_wire::base::ChainFilter;
@@ -79,6 +79,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         print_text(&escape_json(&serde_json::to_string_pretty(&registry)?))?;
         crate::output::print_diagnostic(crate::change::activation::describe_rules(&registry));
         print_diagnostic(crate::change::history::describe_history(&registry, header.header()));
+        if header.header().decode_added_fields().history_hash != Hash::ZERO {
+            let (_, table) = retry_fetch(async || validators.client.fetch_history(header.block().height).await).await?;
+            crate::change::history::describe_awaited_chains(&registry, &table).into_iter().for_each(print_diagnostic);
+        }
         crate::change::membership::describe_pending_members(&registry).for_each(print_diagnostic);
     }
     Ok(())

@@ -79,6 +79,7 @@ const operation = P.mappedTag(u8, {
   setKeyHolder: [15, struct({ node: hash, member: text })],
   expireAt: [16, struct({ timestampMs: integer })],
   setHistoryPolicy: [17, historyPolicy],
+  abandonHistory: [18, integer],
 });
 
 const registryFields = struct({

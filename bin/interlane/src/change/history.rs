@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use interlane_client::parse::parse_duration;
-use interlane_primitives::{Feature, Header, HistoryPolicy, Registry};
+use interlane_primitives::{Feature, Header, HistoryPolicy, HistoryTable, Registry};
 
 use super::operation::NodeArgument;
 
@@ -75,4 +75,11 @@ pub fn describe_history(registry: &Registry, header: &Header) -> String {
             .into();
     }
     format!("{} The floor is at base height {}.", describe_policy(&registry.rules.history), header.get_floor_height())
+}
+
+/// Names the chains of `registry` whose first snapshot the floor of `table` waits for, if there are any.
+pub fn describe_awaited_chains(registry: &Registry, table: &HistoryTable) -> Option<String> {
+    let awaited = registry.iter_chains().filter(|&(index, _)| table.awaits_snapshot(index));
+    let names = Vec::from_iter(awaited.map(|(_, spec)| format!("{:?}", spec.name)));
+    (!names.is_empty()).then(|| format!("The floor waits for the first snapshot of {}.", names.join(", ")))
 }

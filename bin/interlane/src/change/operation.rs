@@ -138,6 +138,8 @@ pub enum Operation {
     SetFees(FeeArgs),
     /// Set the retention, the snapshot interval or the archivers. It takes effect at once
     SetHistory(HistoryArgs),
+    /// Let an upgraded network prune without a snapshot of frozen rollups. Only their own nodes can restore them afterwards
+    AbandonHistory(RollupList),
     /// Adopt a rules version, and optionally raise limits. It replaces a pending activation
     ActivateRules(ActivationArgs),
     #[command(flatten)]
@@ -333,6 +335,9 @@ impl Operation {
             }
             Self::Freeze(rollups) => {
                 operations.extend(rollups.resolve_ids(registry)?.into_iter().map(RegistryOperation::FreezeChain));
+            }
+            Self::AbandonHistory(rollups) => {
+                operations.extend(rollups.resolve_ids(registry)?.into_iter().map(RegistryOperation::AbandonHistory));
             }
             Self::Resume(rollups) => {
                 operations.extend(rollups.resolve_ids(registry)?.into_iter().map(RegistryOperation::ResumeChain));

@@ -77,6 +77,10 @@ impl Validator {
             (finalized.header.height.saturating_sub(height) * self.genesis.parameters.block_time_ms) as f64 / 1000.0
         };
         metrics::gauge!("interlane_base_floor_height").set(history.floor_height as f64);
+        for ((index, spec), _) in finalized.registry.iter_chains().zip(&history.chains) {
+            let gauge = metrics::gauge!("interlane_base_snapshot_awaited", "chain" => spec.id.to_string());
+            gauge.set(f64::from(history.awaits_snapshot(index)));
+        }
         // The floor moves at the latest one step after the retention.
         let own_seconds = self.config.retention_ms.map(|retention_ms| retention_ms as f64 / 1000.0);
         let policy_ms = policy.retention_ms.unwrap_or(0).max(policy.snapshot_interval_ms);

@@ -121,6 +121,8 @@ pub struct HistoryTable {
 pub struct ChainHistory {
     /// Whether the chain committed a block before rules version 4, so that its first inputs may have been pruned.
     pub has_uncertified_start: bool,
+    /// The block up to which [`crate::RegistryOperation::AbandonHistory`] has released the chain's inputs, or 0.
+    pub abandoned_number: u64,
     /// Oldest first. At most the first is at or below the floor.
     pub snapshots: Vec<SnapshotId>,
 }
@@ -155,7 +157,14 @@ impl HistoryTable {
 
     /// Returns the block number of the origin of `chain`. No later input may be deleted, even below the floor.
     pub fn get_origin_number(&self, chain: ChainIndex) -> u64 {
-        self.find_origin(chain).map_or(0, |origin| origin.block_number)
+        let abandoned_number = self.chains.get(usize::from(chain.0)).map_or(0, |history| history.abandoned_number);
+        self.find_origin(chain).map_or(0, |origin| origin.block_number).max(abandoned_number)
+    }
+
+    /// Returns whether the floor cannot move before `chain` has its first snapshot.
+    pub fn awaits_snapshot(&self, chain: ChainIndex) -> bool {
+        let history = self.chains.get(usize::from(chain.0));
+        history.is_some_and(|history| history.has_uncertified_start && history.snapshots.is_empty())
     }
 }
 

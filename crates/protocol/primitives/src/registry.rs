@@ -252,6 +252,9 @@ pub enum RegistryOperation {
     },
     /// Takes effect at once. The floor never falls, so a longer retention fills up over time.
     SetHistoryPolicy(HistoryPolicy),
+    /// Stops the first floor from waiting for a snapshot of a frozen rollup. Its committed inputs and the snapshots of earlier
+    /// releases are then deleted, and its uncommitted inputs stay. It also needs the signatures of f+1 validators.
+    AbandonHistory(ChainId),
 }
 
 /// Operations that the governors approve together.

@@ -36,6 +36,7 @@ impl Cosigners {
                 RegistryOperation::SetVerifiers { chain, .. } if frozen.contains(chain) => {
                     cosigners.add_requirement(count_validators(false), &[], &[]);
                 }
+                RegistryOperation::AbandonHistory(_) => cosigners.add_requirement(count_validators(false), &[], &[]),
                 RegistryOperation::SetValidators { validators, is_immediate, .. } => {
                     cosigners.add_requirement(count_validators(*is_immediate), registry.validators(), validators);
                 }

@@ -104,7 +104,7 @@ pub enum SettlementError {
     #[error("rollup {0} is not frozen")]
     NotFrozen(ChainId),
     #[error(
-        "new verifiers of a frozen rollup, and new validators or storage nodes, also need the signatures of f+1 \
+        "new verifiers of a frozen rollup, abandoning its history, and new validators or storage nodes, also need the signatures of f+1 \
          validators, and an immediate change of members those of 2f+1: {0}"
     )]
     ValidatorApproval(SignatureError),

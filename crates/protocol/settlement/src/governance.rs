@@ -34,6 +34,11 @@ impl BlockBuilder<'_> {
             let previous_policy = current.rules.history.clone();
             builder.state.set_registry(parent.network_id(), registry);
             builder.adopt_history_policy(&previous_policy);
+            for operation in &change.operations {
+                if let RegistryOperation::AbandonHistory(chain) = operation {
+                    builder.abandon_history(builder.state.find_chain(*chain).expect("a frozen rollup exists"));
+                }
+            }
             builder.body.changes.push(approved);
             Ok(())
         })
@@ -110,7 +115,9 @@ fn apply_change(
         | RegistryOperation::SetValidators { .. }
         | RegistryOperation::SetStorageGroup { .. }
         | RegistryOperation::CancelMembers(_) => !version.has(Feature::Membership),
-        RegistryOperation::SetHistoryPolicy(_) => !version.has(Feature::CertifiedHistory),
+        RegistryOperation::SetHistoryPolicy(_) | RegistryOperation::AbandonHistory(_) => {
+            !version.has(Feature::CertifiedHistory)
+        }
         _ => true,
     };
     if current.governors.is_empty() && (change.operations.is_empty() || change.operations.iter().any(needs_governors)) {
@@ -175,7 +182,9 @@ fn get_required_feature(operation: &RegistryOperation) -> Option<Feature> {
         | RegistryOperation::CancelMembers(_)
         | RegistryOperation::SetKeyHolder { .. }
         | RegistryOperation::SetGovernors { .. } => Some(Feature::Membership),
-        RegistryOperation::SetHistoryPolicy(_) => Some(Feature::CertifiedHistory),
+        RegistryOperation::SetHistoryPolicy(_) | RegistryOperation::AbandonHistory(_) => {
+            Some(Feature::CertifiedHistory)
+        }
         _ => None,
     }
 }
@@ -275,6 +284,9 @@ fn apply_operation(
             drop(registry.rules.membership.key_holders.insert(node, member))
         }
         RegistryOperation::SetHistoryPolicy(policy) => registry.rules.history = policy,
+        RegistryOperation::AbandonHistory(chain) => {
+            registry.rules.find_freeze(chain).ok_or(SettlementError::NotFrozen(chain))?;
+        }
         RegistryOperation::CancelMembers(group) => {
             remove_pending_members(registry, group).ok_or(SettlementError::NoPendingMembers(group))?;
         }

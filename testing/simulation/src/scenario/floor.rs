@@ -43,10 +43,14 @@ pub(super) fn adjust_schedule(schedule: &mut Schedule) {
     schedule.faults.push((0..0, create_lie(schedule)));
 }
 
+fn list_rollup_hosts() -> Vec<Host> {
+    [&VERIFIERS[..], &[OPERATOR]].concat()
+}
+
 /// Returns the order at `index` in which each validator, and all rollup nodes together, lose their disks.
 fn create_rebuild_order(mut index: usize) -> Vec<Vec<Host>> {
     let mut steps = Vec::from_iter(VALIDATORS.map(|host| vec![host]));
-    steps.push([&VERIFIERS[..], &[OPERATOR]].concat());
+    steps.push(list_rollup_hosts());
     let take_step = |remaining_count: usize| {
         let step = steps.remove(index % remaining_count);
         index /= remaining_count;
@@ -58,8 +62,17 @@ fn create_rebuild_order(mut index: usize) -> Vec<Vec<Host>> {
 impl Driver<'_> {
     pub(super) async fn rebuild_below_floor(&mut self, rng: &mut StdRng, order_index: usize) -> anyhow::Result<()> {
         let lie = self.start_fault(create_lie(self.schedule))?;
+        let mut freeze_height = None;
         if self.schedule.genesis_rules < RulesVersion::NEWEST {
-            self.wait_for_payments().await?;
+            if order_index.is_multiple_of(2) {
+                // The first floor then needs a snapshot of a frozen rollup, from nodes that have started empty.
+                self.clients.create_payment(FROZEN_ROLLUP, FROZEN_ROLLUP, 0);
+                freeze_height =
+                    Some(self.freeze_with_uncommitted_input().await.context("freezing before the upgrade")?);
+                let crash = self.start_fault(Fault::Crash { hosts: list_rollup_hosts(), disk: DiskOutcome::Empty })?;
+                self.end_fault(crash)?;
+                self.add_coverage("rollups_frozen_before_the_upgrade", 1);
+            }
             let activation = RulesActivation { version: RulesVersion::NEWEST, height: 0, limits: None };
             self.change_registry(RegistryOperation::ActivateRules(activation)).await?;
             self.wait_for_activation().await?;
@@ -67,7 +80,10 @@ impl Driver<'_> {
         }
         // The freeze precedes the first snapshot, or follows it.
         self.run_for(choose(rng, &[0, RETENTION_MS / 2])).await?;
-        let freeze_height = self.freeze_with_uncommitted_input().await.context("freezing a rollup")?;
+        let freeze_height = match freeze_height {
+            Some(height) => height,
+            None => self.freeze_with_uncommitted_input().await.context("freezing a rollup")?,
+        };
         self.wait_for_pruning_past(freeze_height).await?;
 
         for hosts in create_rebuild_order(order_index) {

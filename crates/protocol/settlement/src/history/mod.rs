@@ -119,7 +119,7 @@ impl BlockBuilder<'_> {
     pub(crate) fn mark_uncertified_starts(&mut self) {
         let chains = Vec::from_iter(self.state.chains.iter().map(|chain| {
             let has_uncertified_start = chain.record.commitment.block_number > 0;
-            Arc::new(ChainHistory { has_uncertified_start, snapshots: Vec::new() })
+            Arc::new(ChainHistory { has_uncertified_start, ..ChainHistory::default() })
         }));
         self.update_history(|history| history.chains = chains);
     }
@@ -135,6 +135,15 @@ impl BlockBuilder<'_> {
                     history.retention_start_height = height;
                 }
             });
+        }
+    }
+
+    /// Applies [`interlane_primitives::RegistryOperation::AbandonHistory`], which does nothing to a chain that is not awaited.
+    pub(crate) fn abandon_history(&mut self, chain: ChainIndex) {
+        if self.state.history.awaits_snapshot(chain) {
+            let abandoned_number = self.state.get_chain(chain).record.commitment.block_number;
+            let abandoned = ChainHistory { abandoned_number, ..ChainHistory::default() };
+            self.update_history(|history| history.chains[usize::from(chain.0)] = abandoned.into());
         }
     }
 

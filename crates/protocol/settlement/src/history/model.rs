@@ -73,7 +73,11 @@ impl State {
 
     fn to_table(&self) -> HistoryTable {
         let snapshots = self.snapshot_heights.iter().map(|&height| self.create_snapshot(height)).collect();
-        let chain = interlane_primitives::ChainHistory { has_uncertified_start: self.has_uncertified_start, snapshots };
+        let chain = interlane_primitives::ChainHistory {
+            has_uncertified_start: self.has_uncertified_start,
+            snapshots,
+            abandoned_number: 0,
+        };
         HistoryTable { floor_height: self.floor_height.into(), chains: vec![chain.into()], ..HistoryTable::default() }
     }
 

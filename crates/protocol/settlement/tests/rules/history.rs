@@ -170,8 +170,8 @@ fn the_floor_waits_for_the_threshold_of_archivers_and_stops_when_one_takes_its_h
     );
 }
 
-#[test]
-fn the_first_floor_of_an_upgraded_network_waits_only_for_the_chains_that_committed_before() {
+/// Returns a network with a retention, on which [`ROLLUP_A`] committed before rules version 4, and [`ROLLUP_B`] afterwards.
+fn create_upgraded_harness() -> Harness {
     let mut harness = Harness::with_genesis(|genesis| {
         (genesis.registry.rules, genesis.parameters.proof_window) =
             (RulesSchedule::from_genesis_version(RulesVersion::V3), 10);
@@ -187,7 +187,36 @@ fn the_first_floor_of_an_upgraded_network_waits_only_for_the_chains_that_committ
     harness.append_empty(10);
     harness.commit_totals(ROLLUP_B, 0, 0).unwrap();
     harness.apply_change(set_policy).unwrap();
+    harness
+}
 
+#[test]
+fn governors_and_validators_can_abandon_the_history_of_a_frozen_rollup_that_holds_the_first_floor() {
+    let mut harness = create_upgraded_harness();
+    harness.append(|_, builder| builder.add_forced(create_forced(ROLLUP_A)));
+    let operations = [ROLLUP_A, ROLLUP_B].map(RegistryOperation::AbandonHistory).to_vec();
+    let signers = [&harness.network.governors[..], &harness.network.validators[..2]].concat();
+    let approved = harness.sign_change(operations.clone(), &signers);
+    assert!(matches!(
+        harness.get_refusal(|builder| builder.add_change(approved)),
+        SettlementError::NotFrozen(ROLLUP_A)
+    ));
+    harness.apply_change([ROLLUP_A, ROLLUP_B].map(RegistryOperation::FreezeChain).into()).unwrap();
+    assert!(matches!(harness.apply_change(operations.clone()), Err(SettlementError::ValidatorApproval(_))));
+    assert_eq!(harness.get_floor_after(3 * INTERVAL), 0);
+    assert!(harness.settlement.history().awaits_snapshot(ROLLUP));
+
+    let approved = harness.sign_change(operations, &signers);
+    harness.append(|_, builder| builder.add_change(approved));
+    let history = harness.settlement.history();
+    assert_eq!(history.floor_height, 2 * INTERVAL);
+    // The uncommitted input stays pinned, and so does every input of the rollup that was not awaited.
+    assert_eq!([ROLLUP, ChainIndex(2)].map(|chain| history.get_origin_number(chain)), [1, 0]);
+}
+
+#[test]
+fn the_first_floor_of_an_upgraded_network_waits_only_for_the_chains_that_committed_before() {
+    let mut harness = create_upgraded_harness();
     assert_eq!(harness.get_floor_after(4 * INTERVAL), 0);
     harness.certify_snapshot(ROLLUP, 4 * INTERVAL);
     assert_eq!(harness.get_floor_after(5 * INTERVAL - 1), 0);
