@@ -24,7 +24,7 @@ mod uploads;
 
 use std::sync::Arc;
 
-pub use client::{FetchError, QuorumError, certify_batches, fetch_batches};
+pub use client::{FetchError, QuorumError, certify_batches, fetch_batches, find_assembling_leader};
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
