@@ -1,5 +1,7 @@
 # Snapshots whose cost follows the changes
 
+[Certified snapshots](certified-snapshots.md) have replaced this design.
+
 ## Problem
 
 A storage node deletes batches only below a snapshot. Verifiers uploaded whole snapshots at 5 MB/s, so a round of uploads
