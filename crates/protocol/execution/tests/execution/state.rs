@@ -160,6 +160,34 @@ fn proves_balances_and_receipts() {
 }
 
 #[test]
+fn the_receipts_root_covers_every_field_of_every_receipt() {
+    use interlane_execution::{Origin, Receipt, list_receipt_leaves};
+    let alterations: [fn(&mut Receipt); 4] = [
+        |receipt| receipt.revert_data = [&receipt.revert_data[..], &[0]].concat().into(),
+        |receipt| receipt.sent_messages.iter_mut().for_each(|sent| sent.message.gas_limit += 1),
+        |receipt| receipt.sent_messages.clear(),
+        |receipt| match &mut receipt.origin {
+            Origin::Transaction(transaction) => std::sync::Arc::make_mut(transaction).sender = Address::ZERO,
+            Origin::Message { message, .. } => message.gas_limit += 1,
+            Origin::Return { index, .. } => *index += 1,
+            Origin::Issuance(asset) => asset.0 += 1,
+        },
+    ];
+    let blocks = Vec::from_iter(create_history().1.into_iter().map(|block| block.executed.block.clone()));
+    for alter_receipt in alterations {
+        let mut altered_count = 0;
+        for block in blocks.iter().filter(|block| !block.receipts.is_empty()) {
+            let mut receipts = block.receipts.clone();
+            receipts.iter_mut().for_each(alter_receipt);
+            altered_count += usize::from(receipts != block.receipts);
+            let has_details_leaf = list_receipt_leaves(&block.header, &receipts).len() > receipts.len();
+            assert_eq!(has_details_leaf, receipts == block.receipts, "block {}", block.header.number);
+        }
+        assert!(altered_count > 0);
+    }
+}
+
+#[test]
 fn allocation_is_checked_and_deploys_contracts() {
     let mut network = Network::new();
     let create_group = |byte, balances| AccountGroup::new(vec![Address::repeat_byte(byte)], balances);

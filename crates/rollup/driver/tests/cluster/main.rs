@@ -10,6 +10,7 @@ mod faulty_peers;
 mod finality_stalls;
 mod harness;
 mod idle_replay;
+mod legacy_snapshots;
 mod message_fees;
 mod newer_rules;
 mod ordering;

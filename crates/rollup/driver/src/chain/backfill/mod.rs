@@ -20,7 +20,7 @@ use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
 use interlane_wire::Method;
 use interlane_wire::rollup::{GetHistoryStatus, HistoryStatus};
 use tokio::sync::watch;
-use tracing::warn;
+use tracing::{info, warn};
 
 pub(crate) use self::server::register_backfill_handlers;
 use super::{ChainDriver, RETRY_DELAY};
@@ -134,9 +134,14 @@ impl Backfill {
         let peers = self.list_peers();
         let mut statuses = self.fetch_statuses(&peers).await;
         let (sources, min_timestamp_ms) = (Vec::from_iter(statuses.keys().copied()), self.get_min_timestamp_ms());
+        let (started_at, previous_earliest) = (self.node.runtime.now(), self.history.get_earliest_number());
         let (blocks, entries) =
             join(self.copy_blocks(&sources, min_timestamp_ms), self.copy_entries(&sources, min_timestamp_ms)).await;
         let (blocks, entries) = (blocks?, entries?);
+        if let block_count @ 1.. = previous_earliest.saturating_sub(self.history.get_earliest_number()) {
+            let duration = self.node.runtime.now() - started_at;
+            info!(chain = %self.history.chain_id(), block_count, ?duration, "copied older history");
+        }
         statuses.retain(|peer, _| blocks.contains(peer) && entries.contains(peer));
         let is_complete = |peer: &&NodeId| statuses.get(peer) == Some(&HistoryStatus::Complete);
         let (verifiers, credible_count) = self.list_verifiers();
