@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use interlane_follower::BaseView;
 use interlane_network::{Encoded, Network};
 use interlane_primitives::{AvailabilityCertificate, Batch, Hash, Hashable, NodeId, SignatureVerifier, get_quorum};
 use interlane_wire::Method;
@@ -62,6 +63,12 @@ pub async fn certify_batches(
         }
     }
     Ok(AvailabilityCertificate { manifest: upload.manifest.clone(), signatures })
+}
+
+/// Returns the leading sequencer if it gets the signatures of the uploads of `uploader` too, which pays only across regions.
+pub fn find_assembling_leader(view: &BaseView, uploader: NodeId) -> Option<NodeId> {
+    let leader = view.head().header.epoch.leader;
+    (leader != uploader && !view.registry().get_round_trip().is_zero()).then_some(leader)
 }
 
 /// Returns the batches with `digests`, in that order. Each member of `group` is tried at most once.
