@@ -7,7 +7,9 @@ use interlane_follower::VerificationError;
 use interlane_network::PeerPermits;
 use interlane_primitives::{Bytes, ChainId, Delivery, Hash, Header, NodeId, codec, hash_value};
 use interlane_rollup::RollupHandle;
-use interlane_wire::base::{Checkpoint, GetBaseStatus, GetCheckpoint, GetHeaders, PostDeliveries};
+use interlane_wire::base::{
+    Checkpoint, GetBaseStatus, GetCheckpoint, GetHeaders, GetHistoryTable, GetInputs, PostDeliveries,
+};
 use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes};
 use interlane_wire::sequencer::SubmitDeliveries;
 use interlane_wire::{Method, Refusal};
@@ -49,12 +51,9 @@ pub fn serve_calls(rollup: &RollupHandle) {
     server.divert_to_chain_node(block_time, |request: &GetOutcomeProof| request.destination);
     server.serve_shared(|_| RECENT_ANSWER_LIFETIME, submit_deliveries);
     server.serve_shared(|_| RECENT_ANSWER_LIFETIME, force_deliveries);
-    server.serve_shared(
-        move |_| block_time,
-        async |rollup: RollupHandle, request: GetBaseStatus| {
-            rollup.base_client().fetch(&request, Ok).await.map_err(convert_fetch_error)
-        },
-    );
+    server.serve_shared(move |_| block_time, call_validators::<GetBaseStatus>);
+    server.serve_shared(move |_| block_time, call_validators::<GetHistoryTable>);
+    server.serve_shared(|_| RECENT_ANSWER_LIFETIME, call_validators::<GetInputs>);
 }
 
 impl CallServer {
@@ -110,6 +109,11 @@ impl CallServer {
         let (bytes, _) = self.responses.get_or_insert_async(&key, fetch_encoded).await?;
         codec::decode(&bytes).map_err(describe_unavailable)
     }
+}
+
+/// The caller checks the answer, and asks again if it is wrong.
+async fn call_validators<M: Method>(rollup: RollupHandle, request: M) -> Result<M::Response, Refusal> {
+    rollup.base_client().fetch(&request, Ok).await.map_err(convert_fetch_error)
 }
 
 async fn fetch_checkpoint(rollup: RollupHandle, request: GetCheckpoint) -> Result<Checkpoint, Refusal> {

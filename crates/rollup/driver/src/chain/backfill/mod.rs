@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
+use interlane_primitives::{ChainIndex, Feature, NodeId, get_fault_tolerance};
 use interlane_wire::Method;
 use interlane_wire::rollup::{GetHistoryStatus, HistoryStatus};
 use tokio::sync::watch;
@@ -69,13 +69,6 @@ impl ChainDriver {
 
 impl Backfill {
     async fn restore_history(&self, import_count: u64) {
-        // Whatever is still missing after one retention has expired.
-        let expiry = async {
-            match self.node.config.retention {
-                Some(retention) => self.node.runtime.sleep(retention).await,
-                None => std::future::pending().await,
-            }
-        };
         let (sender, mut receiver) = watch::channel(CopyState::Running);
         let fill_gap = async {
             drop(receiver.wait_for(|&state| state > CopyState::Running).await);
@@ -89,7 +82,19 @@ impl Backfill {
         tokio::select! {
             biased;
             _ = join(self.copy_until_final(&sender), fill_gap) => {}
-            () = expiry => self.finish_backfill(import_count).await,
+            () = self.wait_for_expiry() => self.finish_backfill(import_count).await,
+        }
+    }
+
+    /// Returns once all that the history lacked at the call has left the retention.
+    async fn wait_for_expiry(&self) {
+        // A snapshot of an earlier release can omit unresolved messages. No floor is recorded before they are certified.
+        let has_old_genesis =
+            !self.node.config.genesis.registry.rules.get_current_version().has(Feature::CertifiedHistory);
+        let (runtime, retention) = (&self.node.runtime, self.node.config.retention.unwrap_or(Duration::MAX));
+        let started_at = runtime.now();
+        while runtime.now() - started_at < retention || (has_old_genesis && self.node.get_floor_height() == 0) {
+            runtime.sleep(retention.clamp(COPY_RETRY_DELAYS.0, COPY_RETRY_DELAYS.1)).await;
         }
     }
 

@@ -95,15 +95,17 @@ impl Backfill {
         let (_, table) = self.node.base_client.fetch_history(height).await?;
         let cutoff_height =
             height.saturating_sub(self.node.get_retention_ms().div_ceil(self.node.parameters.block_time_ms));
-        let jobs = self.driver.create_bulk_jobs(None);
-        if let Some(id) = table.get_snapshots(index).iter().rfind(|id| id.base_height <= cutoff_height) {
+        // An upstream replica passes on no stored snapshot.
+        let (jobs, has_snapshots) = (self.driver.create_bulk_jobs(None), !self.node.network.has_upstream());
+        if let Some(id) = table.get_snapshots(index).iter().rfind(|id| has_snapshots && id.base_height <= cutoff_height)
+        {
             return self.replay_from_snapshot(id, &jobs).await;
         }
         let origin = table.find_origin(index);
         // Validators and storage nodes may keep more than the floor requires.
         let Err(genesis_error) = self.replay_from_genesis(origin.is_some(), &jobs).await else { return Ok(()) };
         match origin {
-            _ if !self.history.is_backfill_pending() => {}
+            _ if !self.history.is_backfill_pending() || !has_snapshots => {}
             Some(id) => self.replay_from_snapshot(id, &jobs).await?,
             None if table.floor_height == 0 && genesis_error.is_pruned() => {
                 return self.replay_from_legacy(&jobs).await;
