@@ -41,7 +41,7 @@ done
 time_audit validators
 
 # Earlier releases have no archive.
-"$programs/interlane" audit --help | grep --quiet -- --offline || exit 0
+"$programs/interlane" audit --help | grep -- --offline >/dev/null || exit 0
 if [ ! -d "$directory/archive" ]; then
   mkdir "$directory/archive"
   config=$directory/config/archiver.toml height=$(get_metric "$directory/config/base-0.toml" interlane_base_finalized_height)
