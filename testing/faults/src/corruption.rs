@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_network::{Direction, Network};
 use interlane_primitives::{NodeId, codec};
-use interlane_wire::{Method, base, log, rollup, sequencer, storage};
+use interlane_wire::{Method, base, log, rollup, sequencer, snapshot, storage};
 use rand::Rng;
 
 use crate::{Liar, Lie};
@@ -24,6 +24,10 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<base::PostEpochVote>,
         corrupt_method::<base::PostLedgerTransactions>,
         corrupt_method::<base::PostDeliveries>,
+        corrupt_method::<base::GetHistoryTable>,
+        corrupt_method::<base::GetInputs>,
+        corrupt_method::<base::GetSettlementState>,
+        corrupt_method::<base::PostHistorySignals>,
         corrupt_method::<log::ConsensusMessage>,
         corrupt_method::<log::BlockMessage>,
         corrupt_method::<log::BackfillMessage>,
@@ -31,7 +35,8 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<rollup::SubscribeChannels>,
         corrupt_method::<rollup::GetChannels>,
         corrupt_method::<rollup::GetDeliveries>,
-        corrupt_method::<rollup::SubscribeSnapshot>,
+        corrupt_method::<snapshot::GetManifest>,
+        corrupt_method::<snapshot::GetSnapshotPart>,
         corrupt_method::<sequencer::SubmitTransactions>,
         corrupt_method::<sequencer::SubscribeSequencer>,
         corrupt_method::<sequencer::ShareCertificates>,
@@ -39,11 +44,8 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
         corrupt_method::<sequencer::ShareSlotPart>,
         corrupt_method::<storage::UploadBatches>,
         corrupt_method::<storage::GetBatches>,
-        corrupt_method::<storage::OfferSnapshot>,
-        corrupt_method::<storage::UploadSnapshotChunk>,
         corrupt_method::<storage::ListStoredSnapshots>,
         corrupt_method::<storage::GetStoredSnapshotChunk>,
-        corrupt_method::<storage::GetRebuildHeight>,
     ];
     installers.iter().for_each(|install| install(liar, network));
 }

@@ -1,39 +1,39 @@
 //! The base layer's storage of batches and rollup snapshots, and its client.
 //!
 //! A node signs a manifest only after the batches are on its disk (`uploads`). It fetches every ordered batch that it
-//! lacks (`repair`), and deletes batches only below snapshots that it holds itself (`retention`). So each correct node
+//! lacks (`repair`), and deletes only unpinned batches below the floor (`retention`). So each correct node
 //! that has caught up can rebuild its rollups alone.
 
 mod batch_store;
+mod certified_snapshots;
 mod client;
 mod corruption;
 mod gap;
+mod history;
+mod legacy_snapshots;
 mod membership;
 mod node;
-mod older_snapshots;
+mod progress;
 mod repair;
 mod retention;
 mod server;
-mod snapshot_repair;
-mod snapshot_store;
+mod snapshot_pull;
 mod unexpired_batches;
 mod upload_quota;
 mod uploads;
 
 use std::sync::Arc;
 
-pub use client::{
-    FetchError, ListedSnapshot, QuorumError, SnapshotListing, announce_retention, certify_batches, fetch_batches,
-    fetch_older_snapshot_listing, fetch_rebuild_height, fetch_snapshot_chunk, fetch_snapshot_listing, list_snapshots,
-    upload_snapshot,
-};
+pub use client::{FetchError, QuorumError, certify_batches, fetch_batches};
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::SCAN_INTERVAL;
 use interlane_settlement::ConfigurationError;
-pub use older_snapshots::count_replayable_blocks;
+pub use legacy_snapshots::{
+    EXTRA_CHUNK_COUNT, ListedSnapshot, SnapshotListing, count_distinct_chunks, fetch_older_snapshot_listing,
+    fetch_snapshot_chunk, fetch_snapshot_listing, find_max_chunk_count,
+};
 use serde::{Deserialize, Serialize};
-pub use snapshot_store::{EXTRA_CHUNK_COUNT, count_distinct_chunks, find_max_chunk_count, find_threshold_value};
 use tokio::sync::mpsc;
 
 use crate::node::StorageNode;
@@ -42,12 +42,9 @@ use crate::node::StorageNode;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Config {
-    /// How long batches stay replayable; see [`count_replayable_blocks`]. Batches after a rollup's newest snapshot are kept
-    /// regardless. The default keeps everything, which an audit from the genesis needs.
+    /// How long batches are kept. Those above the network's floor, and those that a chain pins, are kept regardless. The
+    /// default keeps everything.
     pub retention_ms: Option<u64>,
-    /// The rollup nodes' retention. The node keeps the older snapshots that a replay of it needs.
-    #[serde(skip)]
-    pub rollup_retention_ms: Option<u64>,
     /// Size of one file of batches, which is the unit of deletion.
     pub segment_size_bytes: u32,
     /// Pause after each pass of the scans of all batches and snapshots for corruption.
@@ -56,12 +53,7 @@ pub struct Config {
 
 impl Default for Config {
     fn default() -> Self {
-        Self {
-            retention_ms: None,
-            rollup_retention_ms: None,
-            segment_size_bytes: 32 << 20,
-            scan_interval_ms: SCAN_INTERVAL.as_millis() as u64,
-        }
+        Self { retention_ms: None, segment_size_bytes: 32 << 20, scan_interval_ms: SCAN_INTERVAL.as_millis() as u64 }
     }
 }
 
@@ -104,10 +96,14 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(uploads::write_batches(node.clone(), write_receiver));
     runtime.spawn(repair::repair_batches(node.clone()));
     runtime.spawn(membership::signal_readiness(node.clone()));
-    runtime.spawn(gap::probe_silent_peers(node.clone()));
-    runtime.spawn(gap::track_pruning_nodes(node.clone()));
+    runtime.spawn(gap::fill_gap(node.clone()));
+    runtime.spawn(history::follow_history(node.clone()));
+    runtime.spawn(history::signal_snapshots(node.clone()));
+    runtime.spawn(retention::follow_floor(node.clone()));
     runtime.spawn(unexpired_batches::restore_unexpired_batches(node.clone()));
-    runtime.spawn(snapshot_repair::repair_snapshots(node.clone()));
+    runtime.spawn(legacy_snapshots::repair_snapshots(node.clone()));
+    interlane_snapshot::serve_snapshots(network, node.certified.clone());
+    runtime.spawn(certified_snapshots::maintain_snapshots(node.clone()));
     corruption::start_scans(&node);
     runtime.spawn(corruption::replace_corrupt_data(node.clone()));
     runtime.spawn(retention::maintain_segments(node.clone()));

@@ -9,15 +9,17 @@ use interlane_follower::{BaseClient, ViewWatch};
 use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeGroup, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
+use interlane_snapshot::SnapshotStore;
 use interlane_wire::Refusal;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::batch_store::BatchStore;
 use crate::corruption::Corruption;
+use crate::history::FinalizedHistory;
+use crate::legacy_snapshots::LegacySnapshots;
 use crate::membership::list_groups;
-use crate::retention::Progress;
-use crate::snapshot_store::SnapshotStore;
+use crate::progress::Progress;
 use crate::upload_quota::UploadQuota;
 use crate::uploads::Write;
 use crate::{Config, StartError};
@@ -32,7 +34,8 @@ pub(crate) struct StorageNode {
     pub client: BaseClient,
     pub config: Config,
     pub batches: BatchStore,
-    pub snapshots: SnapshotStore,
+    pub certified: Arc<SnapshotStore>,
+    pub legacy_snapshots: LegacySnapshots,
     pub writes: mpsc::Sender<Write>,
     pub quota: Mutex<UploadQuota>,
     /// The indexes of the storage groups that `progress` covers. Only repair changes them.
@@ -42,8 +45,7 @@ pub(crate) struct StorageNode {
     pub progress: Mutex<Progress>,
     /// Held on a blocking thread from reading `progress` until it is written, so that no reset is overwritten.
     pub progress_write_lock: Mutex<()>,
-    /// The members of this node's groups, and the validators, that are known to delete old history.
-    pub pruning_nodes: Mutex<BTreeSet<NodeId>>,
+    pub history: Mutex<Option<FinalizedHistory>>,
     pub corruptions: Mutex<BTreeSet<Corruption>>,
     /// The head of the base layer, which repair can be far behind. Empty until the validators answer.
     pub base: OnceLock<ViewWatch>,
@@ -53,17 +55,14 @@ pub(crate) struct StorageNode {
     pub has_unexpired_batches: AtomicBool,
     /// Signals that a corrupt batch was discarded without a replacement, or that the node has joined a group.
     pub discard_signal: Notify,
-    /// Whether the node has copied the snapshots that its groups held at its start.
+    /// Whether the node has copied the snapshots of earlier releases that its groups held at its start.
     pub has_snapshots: AtomicBool,
-    /// Held while a snapshot is copied, because each verifier has only one open offer.
+    /// Held while a snapshot of an earlier release is copied, or all of them are deleted.
     pub snapshot_copy_lock: tokio::sync::Mutex<()>,
     genesis_registry: Arc<Registry>,
     disk_requests: Semaphore,
     /// For the reads that anyone may request.
     pub read_permits: PeerPermits,
-    /// Gives each peer its turn at `snapshot_writer`.
-    pub upload_permits: PeerPermits,
-    snapshot_writer: Semaphore,
 }
 
 impl StorageNode {
@@ -75,9 +74,7 @@ impl StorageNode {
     ) -> Result<Self, StartError> {
         let batches = BatchStore::open(network.runtime(), config.segment_size_bytes)?;
         batches.set_archive_mode(config.retention_ms.is_none())?;
-        let directory = network.runtime().open_directory("stored-snapshots")?.without_damage_reports();
-        let snapshots =
-            SnapshotStore::open(directory, network.network_id(), config.clone(), genesis.parameters.block_time_ms)?;
+        let (legacy_snapshots, corruptions) = LegacySnapshots::open(network.runtime(), network.network_id())?;
         Ok(Self {
             network: network.clone(),
             client: BaseClient::new(network, genesis)?,
@@ -88,10 +85,11 @@ impl StorageNode {
             is_idle: AtomicBool::new(false),
             progress_write_lock: Mutex::default(),
             progress: Mutex::new(batches.read_progress()?),
-            pruning_nodes: Mutex::new(batches.read_pruning_nodes()?),
+            history: Mutex::default(),
             batches,
-            corruptions: Mutex::new(snapshots.list_lost_files()?),
-            snapshots,
+            corruptions: Mutex::new(corruptions),
+            certified: Arc::new(SnapshotStore::open(network, Default::default())?),
+            legacy_snapshots,
             writes,
             quota: Mutex::default(),
             base: OnceLock::new(),
@@ -103,8 +101,6 @@ impl StorageNode {
             genesis_registry: Arc::new(genesis.registry.clone()),
             disk_requests: Semaphore::new(DISK_REQUEST_COUNT),
             read_permits: PeerPermits::new(DISK_REQUEST_COUNT, DISK_REQUEST_COUNT),
-            upload_permits: PeerPermits::new(1, 1),
-            snapshot_writer: Semaphore::new(1),
         })
     }
 
@@ -170,21 +166,14 @@ impl StorageNode {
         self.runtime().run_blocking(move || job(&node)).await.map_err(|error| convert_disk_error(&error))
     }
 
-    /// Like [`Self::access_disk`], one at a time, so that many uploading verifiers delay no reader of batches.
-    pub async fn write_snapshots<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&SnapshotStore) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Refusal> {
-        let _permit = self.snapshot_writer.acquire().await;
-        self.access_disk(|node| job(&node.snapshots)).await
-    }
-
     pub fn get_readiness(&self) -> Result<(), String> {
         if self.groups.lock().is_empty() {
             return self.check_idle();
         }
         self.check_repair()?;
-        self.check_gap()?;
+        if self.progress.lock().pins.is_none() {
+            return Err("storage has not copied the batches that chains pin below the floor".into());
+        }
         if let Some(corruption) = self.corruptions.lock().first() {
             return Err(format!("storage is replacing corrupt data from its group: {corruption:?}"));
         }
@@ -195,13 +184,14 @@ impl StorageNode {
                 return Err(format!("storage has not yet copied the {subject} of a quorum of its group"));
             }
         }
-        Ok(())
+        self.check_certified_snapshots()
     }
 
     /// Succeeds if repair has reached the newest finalized blocks.
     pub fn check_repair(&self) -> Result<(), String> {
         let view = self.base.get().ok_or("storage has not reached the head of the base layer")?.get_view();
-        let (repaired_height, finalized_height) = (self.progress.lock().height, view.finalized().header.height);
+        let (repaired_height, finalized_height) =
+            (self.progress.lock().position.height, view.finalized().header.height);
         if finalized_height > repaired_height + MAX_READY_LAG_MS.div_ceil(self.parameters().block_time_ms) {
             return Err(format!("storage holds the batches up to height {repaired_height} of {finalized_height}"));
         }

@@ -5,7 +5,6 @@ mod damage;
 mod files;
 mod import;
 mod planner;
-mod retention;
 mod topology;
 
 use std::path::Path;

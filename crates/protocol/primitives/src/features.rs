@@ -85,6 +85,10 @@ define_features! {
         Membership,
         /// A signed change of the registry can have an expiry.
         ChangeExpiry,
+        /// Settlement records the chains' snapshots, the archives' progress and the retention floor.
+        CertifiedHistory,
+        /// A block's receipts root also covers the fields that its receipts' leaves omit.
+        ReceiptDetails,
     }
 }
 

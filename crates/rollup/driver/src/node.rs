@@ -6,10 +6,10 @@ use std::sync::Arc;
 use interlane_follower::BaseClient;
 use interlane_history::History;
 use interlane_mempool::{ChainPool, Mempool};
-use interlane_network::Network;
+use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, Registry};
 use parking_lot::RwLock;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::Notify;
 use tracing::info;
 
 use crate::attestation::ReportQueue;
@@ -21,10 +21,6 @@ use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
 use crate::{ChainHandle, Config, RollupHandle, StorageError};
 
-/// Snapshots that are made at one time.
-/// Each export takes a core, at a time when the node that asks for it does not verify (`journal/decisions/retention.md`).
-const MAX_CONCURRENT_EXPORTS: usize = 1;
-
 /// The process-wide resources and the hosted chains. Only process-wide tasks hold it, and no chain's service does.
 pub(crate) struct Node {
     pub context: Arc<NodeContext>,
@@ -34,7 +30,7 @@ pub(crate) struct Node {
     pub consumed: Arc<ConsumedCounts>,
     reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
-    export_permits: Arc<Semaphore>,
+    export_permits: Arc<PeerPermits>,
     chains: RwLock<BTreeMap<ChainId, Arc<ChainServices>>>,
     /// Signals that a chain has been added to `chains`, or removed.
     pub chains_changed: Notify,
@@ -71,7 +67,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
         consumed: Arc::new(ConsumedCounts::new(context.clone())),
         reports: Arc::default(),
         recovery_limits: Arc::default(),
-        export_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_EXPORTS)),
+        export_permits: Arc::new(PeerPermits::new(1, 1)),
         chains: RwLock::default(),
         chains_changed: Notify::new(),
         context,
@@ -88,7 +84,7 @@ pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Resu
     runtime.spawn(node.context.states.clone().scan_files(runtime));
     runtime.spawn(crate::maintenance::update_gauges(node.clone()));
     runtime.spawn(crate::past_states::remove_expired_states(node.context.clone()));
-    runtime.spawn(crate::snapshot::upload_snapshots(node.clone()));
+    runtime.spawn(crate::snapshot::maintain_exports(node.clone()));
     if let Some(retention) = node.context.config.retention {
         runtime.spawn(crate::maintenance::prune_history(node.clone(), retention));
     } else {
@@ -124,6 +120,7 @@ impl Node {
             chain: tracker.clone(),
             pool: pool.clone(),
             batches: batches.clone(),
+            proofs: proofs.clone(),
             snapshots: snapshots.clone(),
             reports: self.reports.clone(),
             history: self.history.clone(),
