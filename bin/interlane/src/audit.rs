@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow};
 use interlane_archive::Location;
-use interlane_audit::{AuditConfig, AuditError, AuditReport, AuditedHeight, Auditor, MessageCounts};
+use interlane_audit::{AuditConfig, AuditError, AuditReport, AuditStart, AuditedHeight, Auditor, MessageCounts};
 use interlane_client::text::escape_text;
 use interlane_launcher::{HostDirectory, ProcessSettings, create_allocation_loader, logging, monitoring};
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
@@ -31,6 +31,12 @@ pub struct Args {
     /// Read only the archive, up to its end, and ask no node
     #[arg(long, requires = "archives")]
     offline: bool,
+    /// Start a new audit at the genesis, even below the floor [default: the archive's start, or else the floor]
+    #[arg(long, conflicts_with = "from_snapshots")]
+    from_genesis: bool,
+    /// Start a new audit at the network's oldest snapshots, even if the validators have every block
+    #[arg(long, conflicts_with = "offline")]
+    from_snapshots: bool,
     /// Keep the audit's state here. The same directory resumes it [default: a temporary directory]
     #[arg(long, value_name = "DIR")]
     data_dir: Option<PathBuf>,
@@ -98,6 +104,11 @@ async fn run_audit(args: &Args, runtime: &Runtime) -> anyhow::Result<()> {
     let config = AuditConfig {
         archives: args.archives.clone(),
         is_offline: args.offline,
+        start: match (args.from_genesis, args.from_snapshots) {
+            (true, _) => AuditStart::Genesis,
+            (_, true) => AuditStart::Snapshots,
+            _ => AuditStart::Oldest,
+        },
         state_memory_bytes: Some(args.state_memory_bytes.unwrap_or(*interlane_rollup::DEFAULT_STATE_MEMORY_BYTES)),
     };
     let audit = async {
@@ -148,7 +159,13 @@ async fn audit_once(auditor: Auditor, args: &Args) -> Result<AuditReport, AuditE
 fn print_report(report: &AuditReport) {
     let AuditReport { finalized_height, chain_count, block_count, transaction_count, .. } = report;
     let MessageCounts { sent, executed, returned, refunded, open } = report.messages;
-    println!("P1 to P5 hold at every finalized height up to {finalized_height}.");
+    match report.start_height {
+        0 => println!("P1 to P5 hold at every finalized height up to {finalized_height}."),
+        start_height => {
+            println!("P1 to P5 hold at every finalized height from {start_height} up to {finalized_height}.");
+            println!("The earlier history is not audited, but the supply adds up at height {start_height}.");
+        }
+    }
     println!("Re-executed {transaction_count} transactions in {block_count} blocks of {chain_count} chains.");
     println!("Messages: {sent} sent, {executed} executed, {returned} returned, {refunded} refunded, {open} open.");
     println!("Supply, in each asset's smallest unit:");

@@ -15,7 +15,9 @@ use tracing::{info, warn};
 use crate::manifest::MANIFEST_NAME;
 use crate::segment::get_segment_name;
 use crate::storage::ObjectStorage;
-use crate::{ArchiveError, ArchiveReader, Location, LocationError, MAX_SEGMENT_BLOCKS, Manifest, export, scan};
+use crate::{
+    ArchiveError, ArchiveReader, Location, LocationError, MAX_SEGMENT_BLOCKS, Manifest, export, scan, signal,
+};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,6 +36,8 @@ pub struct Config {
     pub scan_bytes_per_second: std::num::NonZeroU64,
     /// The pause after each pass of that scan.
     pub scan_interval_ms: u64,
+    /// Starts a new archive at snapshots although the validators have every block, because storage nodes have pruned batches.
+    pub skips_genesis: bool,
 }
 
 impl Default for Config {
@@ -43,6 +47,7 @@ impl Default for Config {
             sources: Vec::new(),
             scan_bytes_per_second: 8_000_000.try_into().expect("it is not zero"),
             scan_interval_ms: SCAN_INTERVAL.as_millis() as u64,
+            skips_genesis: false,
         }
     }
 }
@@ -90,7 +95,7 @@ pub struct Handle(Arc<Archiver>);
 impl Handle {
     /// Returns the height up to which every block and batch has been read back, and none is known to be lost since.
     pub fn get_complete_height(&self) -> Option<Height> {
-        self.0.status.lock().manifest.as_ref().map(Manifest::get_complete_height)
+        self.0.get_complete_height()
     }
 
     /// Succeeds if the archive is intact, and reaches the recent blocks.
@@ -102,7 +107,7 @@ impl Handle {
         }
         let manifest = status.manifest.as_ref().ok_or("the archive's manifest has not been read")?;
         match manifest.damaged_height {
-            Some(height) => Err(format!("the archive's segment at height {height} is damaged")),
+            Some(height) => Err(format!("the archive is damaged at height {height}")),
             None if lag > MAX_READY_LAG + 2 * MAX_SEGMENT_BLOCKS as u32 * block_time => {
                 Err(format!("the archive ends at height {}, {} s ago", manifest.last_height, lag.as_secs()))
             }
@@ -121,14 +126,15 @@ pub fn start(network: &Network, genesis: &Genesis, config: Config) -> Result<Han
     let archiver = Arc::new(Archiver {
         network: network.clone(),
         storage: storages[0].clone(),
-        own_reader: ArchiveReader::new(runtime, client.light_client(), storages[..1].to_vec()),
-        reader: ArchiveReader::new(runtime, client.light_client(), storages),
+        own_reader: ArchiveReader::new(network, client.light_client(), storages[..1].to_vec()),
+        reader: ArchiveReader::new(network, client.light_client(), storages),
         status: Mutex::new(Status { timestamp_ms: genesis.timestamp_ms, ..Status::default() }),
         manifest_lock: Default::default(),
         client,
         config,
     });
     runtime.spawn(archiver.clone().record_metrics());
+    runtime.spawn(signal::signal_progress(archiver.clone()));
     runtime.spawn(archiver.clone().run_tasks());
     Ok(Handle(archiver))
 }
@@ -136,6 +142,10 @@ pub fn start(network: &Network, genesis: &Genesis, config: Config) -> Result<Han
 impl Archiver {
     pub fn runtime(&self) -> &Runtime {
         self.network.runtime()
+    }
+
+    pub fn get_complete_height(&self) -> Option<Height> {
+        self.status.lock().manifest.as_ref().map(Manifest::get_complete_height)
     }
 
     /// Panics before the tasks have started.
@@ -163,17 +173,19 @@ impl Archiver {
         self.runtime().sleep(RETRY_DELAY).await;
     }
 
-    /// Continues from this key's own manifest. Without one, every segment that exists is verified again.
+    /// Continues from this key's own manifest. Without one, every object that exists is verified again.
     async fn load_manifest(&self) -> Result<(), ArchiveError> {
         let own_manifest = match self.own_reader.read_manifest(&self.storage).await {
             Ok(signed) => Some(signed.value).filter(|_| signed.signature.signer == self.network.node_id()),
             Err(error) if error.is_damage() => None,
             Err(error) => return Err(error),
         };
-        let manifest =
-            own_manifest.unwrap_or(Manifest { network_id: self.network.network_id(), ..Manifest::default() });
-        info!(manifest.last_height, "opened the archive");
-        self.status.lock().manifest = Some(manifest);
+        let (is_new, network_id) = (own_manifest.is_none(), self.network.network_id());
+        self.status.lock().manifest = Some(own_manifest.unwrap_or(Manifest { network_id, ..Manifest::default() }));
+        if is_new {
+            crate::start::start_archive(self).await?;
+        }
+        info!(last_height = self.get_manifest().last_height, "opened the archive");
         Ok(())
     }
 

@@ -16,6 +16,15 @@ pub enum SourceError {
     FeedTimeout { height: Height, timeout_s: u64 },
     #[error(transparent)]
     Storage(#[from] interlane_availability::FetchError),
+    #[error(transparent)]
+    Snapshot(#[from] interlane_snapshot::SnapshotError),
+    #[error(
+        "the oldest blocks are pruned, and no later state is certified yet; that takes rules version 4, and a snapshot \
+         of every chain"
+    )]
+    NoOrigin,
+    #[error("the nodes' answers do not fit together: {0}")]
+    Invalid(SegmentError),
 }
 
 impl SourceError {
@@ -58,6 +67,8 @@ pub enum ArchiveError {
          or set a new archive.location"
     )]
     Irreparable(Box<Self>),
+    #[error("the base layer still records height {recorded_height} for an earlier archive of this key")]
+    EarlierClaim { recorded_height: Height },
     #[error(transparent)]
     Source(#[from] SourceError),
 }

@@ -21,7 +21,7 @@ pub struct Manifest {
     pub last_height: Height,
     /// The end of the last segment that the current pass of the scan has verified.
     pub scanned_height: Height,
-    /// The first height of the oldest segment that is known to be missing or invalid.
+    /// The first height of the oldest segment that is known to be missing or invalid, or `start_height` for the origin.
     pub damaged_height: Option<Height>,
     /// With them the segments can be verified from the genesis alone.
     pub handovers: Vec<Handover>,

@@ -3,14 +3,16 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use interlane_follower::LightClient;
+use interlane_follower::{LightClient, VerificationError};
+use interlane_network::Network;
 use interlane_primitives::{Bytes, ChainIndex, Height, Signed};
-use interlane_runtime::{Runtime, Task};
+use interlane_runtime::Task;
 
 use crate::manifest::{MANIFEST_NAME, MAX_MANIFEST_BYTES};
+use crate::origin::INDEX_NAME;
 use crate::segment::{PREFIX_BYTES, Prefix, SegmentBlocks, get_group_start, get_segment_name};
 use crate::storage::ObjectStorage;
-use crate::{ArchiveError, BaseState, Location, LocationError, LogPage, Manifest, Segment};
+use crate::{ArchiveError, BaseState, Location, LocationError, LogPage, Manifest, Origin, Segment};
 
 /// Segments that a stream downloads and verifies at once.
 const PREFETCHED_SEGMENT_COUNT: usize = 3;
@@ -18,7 +20,7 @@ const PREFETCHED_SEGMENT_COUNT: usize = 3;
 /// Reads each object from the first location that has a valid copy. Clones are cheap.
 #[derive(Clone)]
 pub struct ArchiveReader {
-    runtime: Runtime,
+    network: Network,
     light_client: LightClient,
     /// Not empty.
     storages: Arc<[ObjectStorage]>,
@@ -35,17 +37,19 @@ pub(crate) struct StoredSegment {
 impl ArchiveReader {
     /// Returns a reader of `locations`, or `None` if there is none. It sends no request.
     pub fn open(
-        runtime: &Runtime,
+        network: &Network,
         light_client: &LightClient,
         locations: &[Location],
     ) -> Result<Option<Self>, LocationError> {
-        let storages: Vec<_> =
-            locations.iter().map(|location| ObjectStorage::open(runtime, location)).collect::<Result<_, _>>()?;
-        Ok((!storages.is_empty()).then(|| Self::new(runtime, light_client, storages)))
+        let storages: Vec<_> = locations
+            .iter()
+            .map(|location| ObjectStorage::open(network.runtime(), location))
+            .collect::<Result<_, _>>()?;
+        Ok((!storages.is_empty()).then(|| Self::new(network, light_client, storages)))
     }
 
-    pub(crate) fn new(runtime: &Runtime, light_client: &LightClient, storages: Vec<ObjectStorage>) -> Self {
-        Self { runtime: runtime.clone(), light_client: light_client.clone(), storages: storages.into() }
+    pub(crate) fn new(network: &Network, light_client: &LightClient, storages: Vec<ObjectStorage>) -> Self {
+        Self { network: network.clone(), light_client: light_client.clone(), storages: storages.into() }
     }
 
     /// Returns the first success of `read`, which gets each location's index. Otherwise an outage is the preferred
@@ -83,10 +87,58 @@ impl ArchiveReader {
         }
         let epochs = self.light_client.epochs();
         for handover in manifest.value.handovers.iter().skip(epochs.get_newest().number as usize) {
-            let result = epochs.add_handover(handover).map_err(interlane_follower::VerificationError::from);
+            let result = epochs.add_handover(handover).map_err(VerificationError::from);
             result.map_err(|cause| storage.describe_invalid(MANIFEST_NAME, cause.into()))?;
         }
         Ok(manifest)
+    }
+
+    /// Returns the height after which each location's blocks start, or `None` for a location that holds no archive.
+    pub(crate) async fn list_starts(&self) -> Vec<Result<Option<Height>, ArchiveError>> {
+        let allow_damage = |result: Result<Height, ArchiveError>| match result {
+            Err(error) if error.is_damage() => Ok(None),
+            result => result.map(Some),
+        };
+        let find_start = |index: usize| async move {
+            let storage = &self.storages[index];
+            let stated = allow_damage(self.read_manifest(storage).await.map(|signed| signed.value.start_height))?;
+            if stated == Some(0) || allow_damage(self.read_prefix(index, 1).await.map(|_| 0))?.is_some() {
+                return Ok(Some(0));
+            }
+            let origin = Origin::read(&self.network, &self.light_client, storage).await;
+            allow_damage(origin.map(|origin| origin.height()))
+        };
+        futures::future::join_all((0..self.storages.len()).map(find_start)).await
+    }
+
+    /// Returns the lowest height after which any location has blocks. One that does not answer may have older ones, so
+    /// it is an error unless another starts at the genesis.
+    pub async fn find_start(&self) -> Result<Height, ArchiveError> {
+        let starts = self.list_starts().await;
+        if starts.iter().any(|start| matches!(start, Ok(Some(0)))) {
+            return Ok(0);
+        }
+        let lowest = starts.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().min();
+        lowest.ok_or_else(|| ArchiveError::Missing { object: self.storages[0].describe_object(MANIFEST_NAME) })
+    }
+
+    /// Returns the origin of each location.
+    pub async fn list_origins(&self) -> Vec<Result<Origin, ArchiveError>> {
+        let reads = self.storages.iter().map(|storage| Origin::read(&self.network, &self.light_client, storage));
+        futures::future::join_all(reads).await
+    }
+
+    /// Returns the origin at `height`.
+    pub async fn read_origin(&self, height: Height) -> Result<Origin, ArchiveError> {
+        self.read_from_any(|index| async move {
+            let storage = &self.storages[index];
+            let origin = Origin::read(&self.network, &self.light_client, storage).await?;
+            let wrong_height = VerificationError::WrongHeight { expected: height, actual: origin.height() };
+            (origin.height() == height)
+                .then_some(origin)
+                .ok_or_else(|| storage.describe_invalid(INDEX_NAME, wrong_height.into()))
+        })
+        .await
     }
 
     async fn read_prefix(&self, index: usize, first_height: Height) -> Result<(Prefix, Bytes), ArchiveError> {
@@ -105,7 +157,8 @@ impl ArchiveReader {
         let (prefix, prefix_bytes) = self.read_prefix(index, first_height).await?;
         let base_frame = storage.read_range(&name, prefix.get_base_range()).await?;
         let (light_client, frame) = (self.light_client.clone(), base_frame.clone());
-        let result = self.runtime.compute(move || SegmentBlocks::decode(&light_client, first_height, prefix, &frame));
+        let result =
+            self.network.runtime().compute(move || SegmentBlocks::decode(&light_client, first_height, prefix, &frame));
         Ok((result.await.map_err(|cause| storage.describe_invalid(&name, cause))?, [prefix_bytes, base_frame]))
     }
 
@@ -117,7 +170,7 @@ impl ArchiveReader {
             let range = (prefix.len() + base_frame.len()) as u64..blocks.length;
             let frames = if range.is_empty() { Bytes::new() } else { storage.read_range(&name, range.clone()).await? };
             let parts = [prefix, base_frame, frames.clone()];
-            let result = self.runtime.compute(move || blocks.add_batches(&frames, range.start)).await;
+            let result = self.network.runtime().compute(move || blocks.add_batches(&frames, range.start)).await;
             let segment = result.map_err(|cause| storage.describe_invalid(&name, cause))?;
             Ok(StoredSegment { segment, parts, location_index })
         })
@@ -148,7 +201,13 @@ impl ArchiveReader {
         if height == 0 {
             return Ok(BaseState::from_genesis(&self.light_client));
         }
-        let mut blocks = self.read_from_any(|index| self.find_blocks(index, height)).await?;
+        let mut blocks = match self.read_from_any(|index| self.find_blocks(index, height)).await {
+            Err(error) if error.is_damage() => match self.read_origin(height).await {
+                Err(origin_error) if origin_error.is_damage() => return Err(error),
+                result => return result.map(|origin| origin.to_base_state()),
+            },
+            result => result?,
+        };
         blocks.blocks.retain(|block| block.base.header.height <= height);
         Ok(blocks.compute_end())
     }
@@ -161,7 +220,7 @@ impl ArchiveReader {
             let mut page = LogPage { blocks: blocks.blocks, ..LogPage::default() };
             if let Some(frame) = chain.and_then(|chain| blocks.batch_frames.remove(&chain)) {
                 let bytes = storage.read_range(&name, frame.range.clone()).await?;
-                let result = self.runtime.compute(move || frame.decode_batches(&bytes)).await;
+                let result = self.network.runtime().compute(move || frame.decode_batches(&bytes)).await;
                 page.batches = result.map_err(|cause| storage.describe_invalid(&name, cause))?;
             }
             Ok(page)
@@ -208,7 +267,7 @@ impl SegmentStream {
                 Err(error) if self.reads.is_empty() => return Err(error),
                 Err(_) => break,
             };
-            let read = self.reader.runtime.spawn(async move { reader.read_segment(first_height).await });
+            let read = self.reader.network.runtime().spawn(async move { reader.read_segment(first_height).await });
             self.reads.push_back((first_height, prefix.last_height, read.abort_on_drop()));
         }
         let (.., read) = self.reads.pop_front().expect("a read has been started");

@@ -10,6 +10,7 @@ use tracing::{error, info};
 use crate::archiver::{Archiver, RETRY_DELAY};
 use crate::export::{adopt_segment, fetch_segment, write_segment};
 use crate::segment::get_group_start;
+use crate::start::{store_origin, verify_origin};
 use crate::{ArchiveError, LogSource, MAX_SEGMENT_BLOCKS};
 
 /// The scan's position is stored once it has read this much, so a restart repeats little.
@@ -53,7 +54,15 @@ impl Scan {
     /// Verifies the next segment, and returns the pause before the one after it.
     async fn run_step(&mut self) -> Result<Duration, ArchiveError> {
         let (archiver, manifest) = (&self.archiver, self.archiver.get_manifest());
-        self.height = self.height.max(manifest.start_height);
+        if self.height < manifest.start_height {
+            let result = verify_origin(archiver, manifest.start_height).await;
+            let byte_count = match result {
+                Err(error) if error.is_damage() => return self.report_damage(manifest.start_height, &error).await,
+                result => result?,
+            };
+            self.height = manifest.start_height;
+            return Ok(self.get_pause(byte_count));
+        }
         if self.height >= manifest.last_height {
             archiver.update_manifest(|manifest| manifest.scanned_height = 0).await?;
             let interval_ms = if self.has_found_damage { 0 } else { archiver.config.scan_interval_ms };
@@ -61,10 +70,7 @@ impl Scan {
             return Ok(Duration::from_millis(interval_ms).max(RETRY_DELAY));
         }
         let stored = match archiver.own_reader.read_segment(self.height + 1).await {
-            Err(error) if error.is_damage() => {
-                self.has_found_damage = true;
-                return request_repair(archiver, self.height + 1, &error).await.map(|()| Duration::ZERO);
-            }
+            Err(error) if error.is_damage() => return self.report_damage(self.height + 1, &error).await,
             result => result?,
         };
         let byte_count = stored.parts.iter().map(|part| part.len() as u64).sum::<u64>();
@@ -74,17 +80,26 @@ impl Scan {
             archiver.update_manifest(|manifest| manifest.scanned_height = self.height).await?;
             self.unstored_bytes = 0;
         }
-        Ok(Duration::from_secs_f64(byte_count as f64 / archiver.config.scan_bytes_per_second.get() as f64))
+        Ok(self.get_pause(byte_count))
+    }
+
+    fn get_pause(&self, byte_count: u64) -> Duration {
+        Duration::from_secs_f64(byte_count as f64 / self.archiver.config.scan_bytes_per_second.get() as f64)
+    }
+
+    async fn report_damage(&mut self, height: Height, cause: &ArchiveError) -> Result<Duration, ArchiveError> {
+        self.has_found_damage = true;
+        request_repair(&self.archiver, height, cause).await.map(|()| Duration::ZERO)
     }
 }
 
-/// Records that the segment with `height` is damaged. The archive then counts as complete only below it.
+/// Records that the segment or origin with `height` is damaged. The archive then counts as complete only below it.
 pub(crate) async fn request_repair(
     archiver: &Archiver,
     height: Height,
     cause: &ArchiveError,
 ) -> Result<(), ArchiveError> {
-    let first_height = get_group_start(height);
+    let first_height = get_group_start(height).max(archiver.get_manifest().start_height);
     if archiver.get_manifest().damaged_height.is_some_and(|known| known <= height) {
         return Ok(());
     }
@@ -92,14 +107,17 @@ pub(crate) async fn request_repair(
     archiver.update_manifest(|manifest| manifest.damaged_height = Some(first_height)).await
 }
 
-/// Replaces the segment at `first_height` if it is damaged, and moves the manifest's damaged height past it.
+/// Replaces the segment or origin at `first_height` if it is damaged, and moves the manifest's damaged height past it.
 async fn repair_segment(archiver: &Arc<Archiver>, first_height: Height) -> Result<(), ArchiveError> {
-    let (last_height, was_intact) = match archiver.reader.read_segment(first_height).await {
-        Ok(stored) => {
+    let is_origin = first_height == archiver.get_manifest().start_height;
+    let stored = if is_origin { None } else { Some(archiver.reader.read_segment(first_height).await) };
+    let (last_height, was_intact) = match stored {
+        None => (first_height, store_origin(archiver, first_height).await?),
+        Some(Ok(stored)) => {
             let outcome = (stored.segment.get_last_height(), stored.location_index == 0);
             adopt_segment(archiver, stored).await.map(|()| outcome)?
         }
-        Err(read_error) => {
+        Some(Err(read_error)) => {
             let start = match archiver.reader.read_state(first_height - 1).await {
                 Err(error) if error.is_damage() => return request_repair(archiver, first_height - 1, &error).await,
                 result => result?,

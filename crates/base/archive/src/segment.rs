@@ -28,7 +28,7 @@ pub const MAX_SEGMENT_BLOCKS: u64 = 128;
 /// It also ends with the block that brings its batches and updates to this size. Both limits are part of the format.
 pub(crate) const SEGMENT_BYTES: u64 = 32 << 20;
 /// The base frame, before and after compression: the largest bodies, three registries, and the updates.
-const MAX_BASE_BYTES: u64 =
+pub(crate) const MAX_BASE_BYTES: u64 =
     MAX_SEGMENT_BLOCKS * MAX_BODY_BYTES as u64 + 3 * MAX_REGISTRY_BYTES as u64 + 2 * SEGMENT_BYTES;
 /// Segments in one directory, if none ends for its size: about two hours of 50 ms blocks.
 const DIRECTORY_SEGMENT_COUNT: u64 = 1024;
@@ -273,12 +273,12 @@ fn get_range(bytes: &[u8], range: Range<u64>) -> Result<&[u8], SegmentError> {
     part.ok_or_else(|| describe_malformed(format!("it ends before byte {}", range.end)))
 }
 
-fn compress_value(value: &impl BorshSerialize) -> Vec<u8> {
+pub(crate) fn compress_value(value: &impl BorshSerialize) -> Vec<u8> {
     zstd::bulk::compress(&codec::encode(value), COMPRESSION_LEVEL).expect("the output has room for any input")
 }
 
 /// Memory grows with the bytes that the frame really holds, up to `max_length`.
-fn decompress_value<T: BorshDeserialize>(frame: &[u8], max_length: u64) -> Result<T, SegmentError> {
+pub(crate) fn decompress_value<T: BorshDeserialize>(frame: &[u8], max_length: u64) -> Result<T, SegmentError> {
     let mut bytes = Vec::new();
     zstd::Decoder::with_buffer(frame)?.take(max_length + 1).read_to_end(&mut bytes)?;
     if bytes.len() as u64 > max_length {

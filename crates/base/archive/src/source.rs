@@ -8,12 +8,12 @@ use futures::{StreamExt, TryStreamExt};
 use interlane_follower::{BaseBlock, BaseClient, BaseFeed, FinalizedState, VerificationError};
 use interlane_network::Network;
 use interlane_primitives::{Batch, Block, FinalityProof, Hash, Hashable, Height, NodeId, codec};
-use interlane_wire::base::{ChainFilter, GetBlocks};
+use interlane_wire::base::{ChainFilter, Checkpoint, GetBlocks};
 
 use crate::{BaseState, FinalizedBlock, LogPage, MAX_SEGMENT_BLOCKS, SourceError, list_batches};
 
 /// How long, beyond a few block times, the base layer may give no answer.
-const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The batches of one request, which goes to a random member of their group.
 const REQUEST_BYTES: u64 = 2 << 20;
@@ -90,17 +90,20 @@ impl LogSource {
     }
 
     /// Returns the evidence that the end of the last page is finalized.
-    pub(crate) async fn fetch_finality(&mut self) -> Result<FinalityProof, SourceError> {
-        let (light_client, header) = (self.client.light_client(), &self.state.header);
-        let mut request =
-            light_client.create_checkpoint_request(Some(header.height), &ChainFilter::Only(Default::default()));
-        request.known_registry_hash = header.registry_hash;
-        let verify = |checkpoint: interlane_wire::base::Checkpoint| {
-            let is_expected = light_client.verify_finality(&checkpoint.finality)?.header() == header;
-            is_expected.then_some(checkpoint.finality).ok_or(VerificationError::BrokenLink { height: header.height })
-        };
-        Ok(self.client.fetch(&request, verify).await?)
+    pub(crate) fn fetch_finality(&self) -> impl Future<Output = Result<FinalityProof, SourceError>> + use<> {
+        let (client, height) = (self.client.clone(), self.state.height());
+        async move { fetch_finality(&client, height).await }
     }
+}
+
+pub(crate) async fn fetch_finality(client: &BaseClient, height: Height) -> Result<FinalityProof, SourceError> {
+    let request = client.light_client().create_checkpoint_request(Some(height), &ChainFilter::Only(Default::default()));
+    let verify =
+        |checkpoint: Checkpoint| match client.light_client().verify_finality(&checkpoint.finality)?.block().height {
+            actual if actual == height => Ok(checkpoint.finality),
+            actual => Err(VerificationError::WrongHeight { expected: height, actual }),
+        };
+    Ok(client.fetch(&request, verify).await?)
 }
 
 /// Counts what every node sees alike, so that all archives end their segments at the same heights.

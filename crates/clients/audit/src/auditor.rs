@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use interlane_archive::{ArchiveReader, Location, SourceError};
+use interlane_archive::{ArchiveReader, Location, Origin, SourceError, find_network_start};
 use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::{ChainId, Genesis, Header, Height};
@@ -15,6 +15,7 @@ use interlane_wire::base::ChainFilter;
 use metrics::{counter, gauge};
 
 use crate::checkpoint::AuditStore;
+use crate::origin::load_origin;
 use crate::preparation::PreparedPage;
 use crate::replay::StateSource;
 use crate::source::HistorySource;
@@ -26,6 +27,18 @@ const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(2);
 const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 
+/// Where a new audit on disk starts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum AuditStart {
+    /// At the start of its archives or, without any, at the floor. That is the genesis until the floor has moved.
+    #[default]
+    Oldest,
+    /// At the genesis, even below the floor, where only nodes that keep more can supply the log.
+    Genesis,
+    /// At the network's snapshots, even if it has pruned nothing.
+    Snapshots,
+}
+
 /// Where an audit reads the log, and where it keeps its states.
 #[derive(Clone, Debug, Default)]
 pub struct AuditConfig {
@@ -33,8 +46,9 @@ pub struct AuditConfig {
     pub archives: Vec<Location>,
     /// Whether only `archives` are read.
     pub is_offline: bool,
+    pub start: AuditStart,
     /// The memory for the chains' states. With it, the audit is kept in the runtime's data directory, and continues from
-    /// what that holds. Without it, all states are in memory.
+    /// what that holds. Without it, all states are in memory, and the audit starts at the genesis.
     pub state_memory_bytes: Option<usize>,
 }
 
@@ -69,7 +83,7 @@ impl Auditor {
         Self::open(network, genesis, load_allocation, AuditConfig::default()).await
     }
 
-    /// Continues the stored audit, if `config` keeps one, or else starts at the genesis.
+    /// Continues the stored audit, if `config` keeps one, or else starts one.
     pub async fn open(
         network: &Network,
         genesis: &Genesis,
@@ -77,22 +91,28 @@ impl Auditor {
         config: AuditConfig,
     ) -> Result<Self, AuditError> {
         let (runtime, client) = (network.runtime(), BaseClient::new(network, genesis)?);
-        let archive = ArchiveReader::open(runtime, client.light_client(), &config.archives)?;
-        let (job_runtime, light_client, memory_bytes) =
-            (runtime.clone(), client.light_client().clone(), config.state_memory_bytes);
-        let open_replayer = move || {
-            let Some(memory_bytes) = memory_bytes else {
-                return Ok((Replayer::from_genesis(&light_client, StateSource::Memory(load_allocation))?, None));
-            };
-            let store = AuditStore::open(&job_runtime, light_client.network_id(), memory_bytes, load_allocation)?;
-            let replayer = match store.read_checkpoint(&light_client)? {
-                Some(replayer) => replayer,
-                None => Replayer::from_genesis(&light_client, StateSource::Stored(store.clone()))?,
-            };
-            Ok::<_, AuditError>((replayer, Some(store)))
+        let archive = ArchiveReader::open(network, client.light_client(), &config.archives)?;
+        let (job_runtime, light_client) = (runtime.clone(), client.light_client().clone());
+        let (replayer, checkpoints) = match config.state_memory_bytes {
+            None => {
+                let states = StateSource::Memory(load_allocation);
+                (runtime.run_blocking(move || Replayer::from_genesis(&light_client, states)).await?, None)
+            }
+            Some(memory_bytes) => {
+                let open_store = move || {
+                    let store =
+                        AuditStore::open(&job_runtime, light_client.network_id(), memory_bytes, load_allocation)?;
+                    Ok::<_, AuditError>((store.read_checkpoint(&light_client)?, store))
+                };
+                let (stored, store) = runtime.run_blocking(open_store).await?;
+                let height = stored.as_ref().map_or(0, Replayer::height);
+                let replayer = match stored {
+                    Some(replayer) => replayer,
+                    None => start_replayer(network, &client, archive.as_ref(), &config, store.clone()).await?,
+                };
+                (replayer, Some(Checkpoints { store, height, started_at: runtime.now(), write: None }))
+            }
         };
-        let (replayer, store) = runtime.run_blocking(open_replayer).await?;
-        let (height, started_at) = (replayer.height(), runtime.now());
         Ok(Self {
             source: HistorySource::new(
                 network,
@@ -101,7 +121,7 @@ impl Auditor {
                 config.is_offline,
                 replayer.base.state.clone(),
             ),
-            checkpoints: store.map(|store| Checkpoints { store, height, started_at, write: None }),
+            checkpoints,
             network: network.clone(),
             client,
             config,
@@ -227,5 +247,44 @@ impl Auditor {
             Some(write) => Ok(write.await?),
             None => Ok(()),
         }
+    }
+}
+
+async fn start_replayer(
+    network: &Network,
+    client: &BaseClient,
+    archive: Option<&ArchiveReader>,
+    config: &AuditConfig,
+    store: Arc<AuditStore>,
+) -> Result<Replayer, AuditError> {
+    let (runtime, light_client) = (network.runtime(), client.light_client().clone());
+    match find_origin(network, client, archive, config).await? {
+        Some(origin) => load_origin(runtime, &light_client, store, origin).await,
+        None => runtime.run_blocking(move || Replayer::from_genesis(&light_client, StateSource::Stored(store))).await,
+    }
+}
+
+/// Returns `None` for the genesis.
+async fn find_origin(
+    network: &Network,
+    client: &BaseClient,
+    archive: Option<&ArchiveReader>,
+    config: &AuditConfig,
+) -> Result<Option<Origin>, AuditError> {
+    match (config.start, archive) {
+        (AuditStart::Genesis, _) => Ok(None),
+        (AuditStart::Oldest, Some(archive)) => match archive.find_start().await {
+            Ok(0) => Ok(None),
+            Ok(height) => Ok(Some(archive.read_origin(height).await?)),
+            // The network takes the archive's position only if that skips nothing.
+            Err(_) if !config.is_offline && matches!(find_network_start(network, client, false).await, Ok(0)) => {
+                Ok(None)
+            }
+            Err(error) => Err(error.into()),
+        },
+        (start, _) => match find_network_start(network, client, start == AuditStart::Snapshots).await? {
+            0 => Ok(None),
+            height => Ok(Some(Origin::fetch(network, client, height).await?)),
+        },
     }
 }

@@ -6,18 +6,20 @@ use std::sync::Arc;
 
 use interlane_archive::list_batches;
 use interlane_execution::{ChainBlock, ChainState, ExecutedBlock, ExecutionError, Origin, PreparedBatch, StateChanges};
-use interlane_primitives::{Batch, BatchInfo, BlockInput, Commitment, Height};
+use interlane_primitives::{Batch, BatchInfo, BlockInput, Commitment, Height, NetworkId};
 use interlane_wire::base::ChainUpdate;
 
 use crate::error::ensure_promise;
 use crate::headers::FinalizedBase;
-use crate::preparation::PreparedBatches;
+use crate::preparation::{PreparedBatches, prepare_inputs};
 use crate::{AuditError, BlockEffects, Promise, Violation};
 
 pub(crate) struct ChainReplay {
     /// At the chain's latest commitment.
     pub state: ChainState,
     pub uncommitted: VecDeque<UncommittedInput>,
+    /// The block from which the audit has started.
+    pub start_number: u64,
     pub transaction_count: u64,
     /// Those since the last checkpoint, if the state is stored.
     pub unstored_changes: Option<Vec<Arc<StateChanges>>>,
@@ -42,7 +44,13 @@ pub(crate) type UpdateResult = Result<Vec<(Arc<ChainBlock>, BlockEffects)>, Audi
 
 impl ChainReplay {
     pub fn new(state: ChainState) -> Self {
-        Self { state, uncommitted: VecDeque::new(), transaction_count: 0, unstored_changes: None }
+        Self {
+            start_number: state.header().number,
+            state,
+            uncommitted: VecDeque::new(),
+            transaction_count: 0,
+            unstored_changes: None,
+        }
     }
 
     /// Appends the chain's next `input`, whose batches are among `batches`.
@@ -54,6 +62,20 @@ impl ChainReplay {
         let (raw_batches, batches) = list_batches(input).iter().map(get_batch).collect::<Result<_, _>>()?;
         self.uncommitted.push_back(UncommittedInput { input: input.clone(), raw_batches, batches });
         Ok(())
+    }
+
+    /// Like [`Self::queue_input`], with exactly the input's `batches`.
+    pub fn queue_raw_input(
+        &mut self,
+        network_id: NetworkId,
+        input: &BlockInput,
+        batches: Vec<Batch>,
+    ) -> Result<(), AuditError> {
+        let batches = list_batches(input).iter().map(|info| info.digest).zip(batches).collect();
+        self.queue_input(
+            input,
+            &prepare_inputs(network_id, std::iter::once((self.state.header().chain, input)), &batches),
+        )
     }
 
     /// Returns the lowest and the highest anchor of the unexecuted inputs.
@@ -90,9 +112,20 @@ impl ChainReplay {
     ) -> Result<ExecutedUpdate, AuditError> {
         update.inputs.iter().try_for_each(|input| self.queue_input(input, batches))?;
         let commitment = update.chain.record.commitment;
-        let (chain, mut blocks) = (commitment.chain, Vec::new());
+        let blocks = self.execute_inputs(height, commitment.block_number, base)?;
+        Ok(ExecutedUpdate { height, commitment, blocks, state: self.state.clone() })
+    }
+
+    /// Executes the queued inputs up to block `last_number`, which `height` commits. Each block comes with its parent's state.
+    pub fn execute_inputs(
+        &mut self,
+        height: Height,
+        last_number: u64,
+        base: &FinalizedBase,
+    ) -> Result<Vec<(ChainState, ExecutedBlock)>, Violation> {
+        let (chain, mut blocks) = (self.state.header().chain, Vec::new());
         while let Some(UncommittedInput { input, batches, .. }) =
-            self.uncommitted.pop_front_if(|next| next.input.number <= commitment.block_number)
+            self.uncommitted.pop_front_if(|next| next.input.number <= last_number)
         {
             let executed = self.state.execute_block(&input, &batches, base).map_err(|error| {
                 let is_supply =
@@ -105,7 +138,7 @@ impl ChainReplay {
             self.unstored_changes.iter_mut().for_each(|changes| changes.push(executed.changes.clone()));
             blocks.push((std::mem::replace(&mut self.state, executed.state.clone()), executed));
         }
-        Ok(ExecutedUpdate { height, commitment, blocks, state: self.state.clone() })
+        Ok(blocks)
     }
 }
 

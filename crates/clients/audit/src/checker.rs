@@ -6,7 +6,9 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{ChainId, Height, Message, NetworkId, Registry, Return, ReturnReason};
+use interlane_primitives::{
+    ChainId, ChannelRecord, Height, Message, NetworkId, QueueEntries, QueueId, Registry, Return, ReturnReason,
+};
 
 use crate::balances::BalanceCheck;
 use crate::error::ensure_promise;
@@ -47,6 +49,38 @@ impl PromiseChecker {
     pub fn new(network_id: NetworkId, genesis_registry: &Registry) -> Self {
         let (channels, counts, excluded_chains) = Default::default();
         Self { network_id, height: 0, channels, counts, excluded_chains, supply: SupplyChecker::new(genesis_registry) }
+    }
+
+    /// Moves a new checker to `height`. There each channel has consumed what the `records` of its destination say, and the
+    /// queues hold the unconsumed `entries`.
+    pub(crate) fn start_at<'a>(
+        &mut self,
+        height: Height,
+        records: impl Iterator<Item = (ChainId, &'a ChannelRecord)>,
+        entries: BTreeMap<QueueId, QueueEntries>,
+    ) {
+        self.height = height;
+        for (destination, record) in records {
+            let id = ChannelId { source: record.peer, destination };
+            self.channels.entry(id).or_default().consumed_count = record.consumed_messages;
+        }
+        // The heights that committed the entries are unknown, so any anchor may deliver them.
+        for (QueueId { producer, consumer, .. }, entries) in entries {
+            self.counts.sent += entries.len() as u64;
+            match entries {
+                QueueEntries::Messages(messages) => {
+                    let channel =
+                        self.channels.entry(ChannelId { source: producer, destination: consumer }).or_default();
+                    channel.undelivered.extend(messages.into_iter().map(|message| (message, 0)));
+                }
+                QueueEntries::Returns(returns) => {
+                    let channel =
+                        self.channels.entry(ChannelId { source: consumer, destination: producer }).or_default();
+                    channel.return_heights.resize(returns.len(), 0);
+                    channel.unpaid_returns.extend(returns.into_iter().map(|entry| Return { terms: None, ..entry }));
+                }
+            }
+        }
     }
 
     /// Returns the messages so far by their status.

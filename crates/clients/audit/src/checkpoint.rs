@@ -3,12 +3,11 @@
 //! The file is written first. The one atomic commit of all states then names its height, so a crash leaves a whole
 //! checkpoint, the earlier or the later one.
 
-use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_archive::{BaseState, list_batches};
+use interlane_archive::BaseState;
 use interlane_follower::LightClient;
 use interlane_primitives::{Batch, BlockInput, ChainIndex, Header, Height, NetworkId, Registry, codec};
 use interlane_rollup_state::{ChainCheckpoint, ChainStore, FinalizedBlock, NodeStore, StorageError};
@@ -16,7 +15,6 @@ use interlane_runtime::{Directory, Runtime, decode_with_checksum, encode_with_ch
 
 use crate::chain::{ChainReplay, UncommittedInput};
 use crate::headers::FinalizedBase;
-use crate::preparation::prepare_inputs;
 use crate::replay::StateSource;
 use crate::{AllocationLoader, AuditError, PromiseChecker, Replayer};
 
@@ -27,6 +25,7 @@ const FORMAT_VERSION: u8 = 1;
 /// With the encoded [`PromiseChecker`], it is the contents of a checkpoint's file.
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredAudit {
+    start_height: Height,
     base: BaseState,
     headers: Vec<Arc<Header>>,
     /// By chain index.
@@ -36,6 +35,7 @@ struct StoredAudit {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct StoredChain {
     uncommitted: Vec<(BlockInput, Vec<Batch>)>,
+    start_number: u64,
     transaction_count: u64,
 }
 
@@ -75,26 +75,30 @@ impl AuditStore {
         Ok(Arc::new(Self { network_id, directory, states: states.into(), load_allocation }))
     }
 
-    fn create_chain_store(&self, registry: &Registry, index: ChainIndex) -> ChainStore {
+    pub fn create_chain_store(&self, registry: &Registry, index: ChainIndex) -> ChainStore {
         let load_allocation = self.load_allocation.clone();
         let load_allocation =
             Arc::new(move |spec: &interlane_primitives::ChainSpec| load_allocation(spec.genesis.allocation_hash));
         ChainStore::new(self.states.clone(), self.network_id, registry, index, load_allocation)
     }
 
-    /// Returns the chain at `index` with its stored state, which is its genesis unless a checkpoint has it.
-    pub fn open_chain(&self, registry: &Registry, index: ChainIndex) -> Result<ChainReplay, AuditError> {
+    /// Returns the chain at `index` at its genesis, in place of whatever an unfinished start has stored.
+    pub fn create_chain(&self, registry: &Registry, index: ChainIndex) -> Result<ChainReplay, AuditError> {
         let (store, spec) = (self.create_chain_store(registry, index), &registry.chains[usize::from(index.0)]);
-        if !store.has_state() {
-            let genesis = store.load_genesis().map_err(|error| match error {
-                StorageError::Allocation(error) => {
-                    AuditError::Allocation { chain: spec.id, hash: spec.genesis.allocation_hash, error }
-                }
-                error => error.into(),
-            })?;
-            store.create_state(&genesis)?;
-        }
-        Ok(ChainReplay { unstored_changes: Some(Vec::new()), ..ChainReplay::new(store.read_state()?.state) })
+        let genesis = store.load_genesis().map_err(|error| match error {
+            StorageError::Allocation(error) => {
+                AuditError::Allocation { chain: spec.id, hash: spec.genesis.allocation_hash, error }
+            }
+            error => error.into(),
+        })?;
+        store.replace_state(&genesis)?;
+        read_chain(&store)
+    }
+
+    /// Stores the state of one chain before the first checkpoint, so that its changes can leave memory.
+    pub fn write_chain(&self, index: ChainIndex, chain: &mut ChainReplay) -> io::Result<()> {
+        self.states.write_checkpoints(&[chain.take_checkpoint(index, 0)])?;
+        self.states.sweep_files()
     }
 
     /// Returns the audit at its last checkpoint, if there is one.
@@ -107,19 +111,22 @@ impl AuditStore {
         let name = get_file_name(height);
         let bytes = self.directory.read_file(&name)?.and_then(|bytes| decode_with_checksum::<Vec<u8>>(&bytes));
         let bytes = bytes.ok_or_else(|| self.directory.report_damage(&name, "the checkpoint is missing or corrupt"))?;
-        let (StoredAudit { base, headers, chains }, checker): (_, PromiseChecker) =
+        let (StoredAudit { start_height, base, headers, chains: stored_chains }, checker): (_, PromiseChecker) =
             codec::decode_versioned(FORMAT_VERSION, &bytes).map_err(io::Error::other)?;
-        let base = FinalizedBase::new(*light_client.parameters(), base, headers);
-        let mut replayer = Replayer::from_parts(self.network_id, base, StateSource::Stored(self.clone()), checker)?;
-        for (chain, StoredChain { uncommitted, transaction_count }) in replayer.chains.iter_mut().zip(chains) {
-            chain.transaction_count = transaction_count;
-            for (input, batches) in uncommitted {
-                let batches = HashMap::from_iter(list_batches(&input).iter().map(|info| info.digest).zip(batches));
-                let inputs = std::iter::once((chain.state.header().chain, &input));
-                chain.queue_input(&input, &prepare_inputs(self.network_id, inputs, &batches))?;
-            }
+        let mut chains = Vec::new();
+        for (index, StoredChain { uncommitted, start_number, transaction_count }) in
+            (0..).map(ChainIndex).zip(stored_chains)
+        {
+            let stored = read_chain(&self.create_chain_store(&base.registry, index))?;
+            let mut chain = ChainReplay { start_number, transaction_count, ..stored };
+            uncommitted
+                .into_iter()
+                .try_for_each(|(input, batches)| chain.queue_raw_input(self.network_id, &input, batches))?;
+            chains.push(chain);
         }
-        Ok(Some(replayer))
+        let (base, states) =
+            (FinalizedBase::new(*light_client.parameters(), base, headers), StateSource::Stored(self.clone()));
+        Ok(Some(Replayer::from_parts(self.network_id, start_height, base, states, chains, checker)))
     }
 
     /// Durably moves the stored audit to `checkpoint`. There must be one caller at a time.
@@ -136,25 +143,41 @@ impl AuditStore {
     }
 }
 
+/// Returns the chain at its stored state.
+pub(crate) fn read_chain(store: &ChainStore) -> Result<ChainReplay, AuditError> {
+    Ok(ChainReplay { unstored_changes: Some(Vec::new()), ..ChainReplay::new(store.read_state()?.state) })
+}
+
+impl ChainReplay {
+    /// An idle chain also gives up its part of the memory. The `height` is 0 outside a checkpoint of the whole audit.
+    fn take_checkpoint(&mut self, index: ChainIndex, height: Height) -> ChainCheckpoint {
+        let changes = self.unstored_changes.as_mut().map(std::mem::take).unwrap_or_default();
+        if changes.is_empty()
+            && let Some(evicted) = self.state.evict_nodes()
+        {
+            self.state = evicted;
+        }
+        let block = FinalizedBlock { state: self.state.clone(), commit_height: 0, resume_height: height + 1 };
+        ChainCheckpoint { index, block, changes }
+    }
+}
+
 impl Replayer {
-    /// Returns what has changed since the last call, and lets the idle chains give up their part of the memory.
+    /// Returns what has changed since the last call.
     pub(crate) fn take_checkpoint(&mut self) -> Checkpoint {
         let (height, mut checkpoints, mut chains) = (self.height(), Vec::new(), Vec::new());
         for (index, chain) in (0..).map(ChainIndex).zip(&mut self.chains) {
-            let changes = chain.unstored_changes.as_mut().map(std::mem::take).unwrap_or_default();
-            if changes.is_empty()
-                && let Some(evicted) = chain.state.evict_nodes()
-            {
-                chain.state = evicted;
-            }
-            let block = FinalizedBlock { state: chain.state.clone(), commit_height: 0, resume_height: height + 1 };
-            checkpoints.push(ChainCheckpoint { index, block, changes });
+            checkpoints.push(chain.take_checkpoint(index, height));
             let to_stored = |next: &UncommittedInput| (next.input.clone(), next.raw_batches.clone());
             let uncommitted = chain.uncommitted.iter().map(to_stored).collect();
-            chains.push(StoredChain { uncommitted, transaction_count: chain.transaction_count });
+            chains.push(StoredChain {
+                uncommitted,
+                start_number: chain.start_number,
+                transaction_count: chain.transaction_count,
+            });
         }
         let headers = self.base.headers.values().map(|(_, header)| header.clone()).collect();
-        let audit = StoredAudit { base: self.base.state.clone(), headers, chains };
+        let audit = StoredAudit { start_height: self.start_height, base: self.base.state.clone(), headers, chains };
         Checkpoint {
             height,
             bytes: codec::encode_versioned(FORMAT_VERSION, &(audit, &self.checker)),

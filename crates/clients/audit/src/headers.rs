@@ -20,9 +20,13 @@ pub(crate) struct FinalizedBase {
 impl FinalizedBase {
     /// `headers` are those below `state` that its uncommitted and later inputs can cite.
     pub fn new(parameters: Parameters, state: BaseState, headers: Vec<Arc<Header>>) -> Self {
-        let headers = headers.into_iter().chain([Arc::new(state.header.clone())]);
-        let headers = headers.map(|header| (header.height, (header.compute_hash(), header))).collect();
-        Self { parameters, state, headers }
+        let mut base = Self { parameters, state, headers: BTreeMap::new() };
+        base.insert_headers(headers.into_iter().chain([Arc::new(base.state.header.clone())]));
+        base
+    }
+
+    pub fn insert_headers(&mut self, headers: impl Iterator<Item = Arc<Header>>) {
+        self.headers.extend(headers.map(|header| (header.height, (header.compute_hash(), header))));
     }
 
     pub fn push_block(&mut self, block: &BaseBlock) {

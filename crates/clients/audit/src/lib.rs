@@ -1,4 +1,4 @@
-//! Replays the finalized log from the genesis and checks the promises P1 to P5 at every finalized height.
+//! Replays the finalized log from the genesis or the floor, and checks the promises P1 to P5 at every finalized height.
 //!
 //! [`Auditor`] fetches blocks and batches from the base layer or an archive. [`Replayer`] re-executes every chain and compares
 //! each commitment. [`PromiseChecker`] then judges what execution did, without using the channel rules, so that a
@@ -12,13 +12,14 @@ mod checkpoint;
 mod effects;
 mod error;
 mod headers;
+mod origin;
 mod preparation;
 mod replay;
 mod report;
 mod source;
 mod supply;
 
-pub use auditor::{AuditConfig, Auditor};
+pub use auditor::{AuditConfig, AuditStart, Auditor};
 pub use checker::PromiseChecker;
 pub use effects::{BlockEffects, ChannelEvent};
 pub use error::{AuditError, Promise, Violation};

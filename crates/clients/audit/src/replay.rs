@@ -44,6 +44,7 @@ pub(crate) enum StateSource {
 /// The state of every chain at its latest finalized commitment. After an error it must not be used further.
 pub struct Replayer {
     pub(crate) network_id: NetworkId,
+    pub(crate) start_height: Height,
     pub(crate) base: FinalizedBase,
     states: StateSource,
     /// By chain index.
@@ -61,20 +62,22 @@ impl Replayer {
     pub(crate) fn from_genesis(light_client: &LightClient, states: StateSource) -> Result<Self, AuditError> {
         let (network_id, state) = (light_client.network_id(), BaseState::from_genesis(light_client));
         let checker = PromiseChecker::new(network_id, &state.registry);
-        Self::from_parts(network_id, FinalizedBase::new(*light_client.parameters(), state, Vec::new()), states, checker)
-    }
-
-    /// Continues at the newest header of `base`, with the states that `states` holds.
-    pub(crate) fn from_parts(
-        network_id: NetworkId,
-        base: FinalizedBase,
-        states: StateSource,
-        checker: PromiseChecker,
-    ) -> Result<Self, AuditError> {
-        let slot_tip = base.state.header.slot_tip;
-        let mut replayer = Self { network_id, base, states, chains: Vec::new(), checker, slot_tip };
+        let base = FinalizedBase::new(*light_client.parameters(), state, Vec::new());
+        let mut replayer = Self::from_parts(network_id, 0, base, states, Vec::new(), checker);
         replayer.start_new_chains()?;
         Ok(replayer)
+    }
+
+    /// Continues at the newest header of `base`.
+    pub(crate) fn from_parts(
+        network_id: NetworkId,
+        start_height: Height,
+        base: FinalizedBase,
+        states: StateSource,
+        chains: Vec<ChainReplay>,
+        checker: PromiseChecker,
+    ) -> Self {
+        Self { network_id, start_height, slot_tip: base.state.header.slot_tip, base, states, chains, checker }
     }
 
     /// Returns the last replayed base height.
@@ -150,9 +153,10 @@ impl Replayer {
         let sums: Vec<_> = self.chains.par_iter().map(|chain| chain.state.sum_balances()).collect();
         self.checker.supply.check_scanned_sums(self.height(), &sums)?;
         Ok(AuditReport {
+            start_height: self.start_height,
             finalized_height: self.height(),
             chain_count: self.chains.len(),
-            block_count: self.chains.iter().map(|chain| chain.state.header().number).sum(),
+            block_count: self.chains.iter().map(|chain| chain.state.header().number - chain.start_number).sum(),
             transaction_count: self.count_transactions(),
             messages: self.checker.count_messages(),
             assets: self.checker.supply.list_supplies(),
@@ -162,7 +166,7 @@ impl Replayer {
     fn start_new_chains(&mut self) -> Result<(), AuditError> {
         let registry = &self.base.state.registry;
         let start_chain = |(index, spec): (ChainIndex, &ChainSpec)| match &self.states {
-            StateSource::Stored(store) => store.open_chain(registry, index),
+            StateSource::Stored(store) => store.create_chain(registry, index),
             StateSource::Memory(load_allocation) => {
                 let (chain, hash) = (spec.id, spec.genesis.allocation_hash);
                 let allocation =

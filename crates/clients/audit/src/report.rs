@@ -9,9 +9,11 @@ use serde_with::{DisplayFromStr, serde_as};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "camelCase")]
 pub struct AuditReport {
+    /// Above 0, the audit has taken the certified snapshots at this height, and shows only that their supply adds up.
+    pub start_height: Height,
     pub finalized_height: Height,
     pub chain_count: usize,
-    /// Committed blocks of all chains.
+    /// The blocks of all chains that were committed after the start.
     pub block_count: u64,
     pub transaction_count: u64,
     pub messages: MessageCounts,
@@ -19,7 +21,7 @@ pub struct AuditReport {
     pub assets: Vec<AssetSupply>,
 }
 
-/// Sent messages by their status. The other fields add up to `sent`.
+/// The messages that were open at the start or sent after it, by their status. The other fields add up to `sent`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 #[serde(rename_all = "camelCase")]
 pub struct MessageCounts {
@@ -45,7 +47,7 @@ pub struct AssetSupply {
     /// The value of open messages.
     #[serde_as(as = "DisplayFromStr")]
     pub escrow: i128,
-    /// The rollups' genesis balances, plus what the ledger sent, minus what was returned to it.
+    /// What was outside the ledger at the start, plus what the ledger sent, minus what was returned to it.
     #[serde_as(as = "DisplayFromStr")]
     pub deposits: i128,
     #[serde_as(as = "DisplayFromStr")]

@@ -41,6 +41,22 @@ impl SupplyChecker {
         Self { changed_assets, ledger: genesis_registry.chains[0].id, issued_asset_count: assets.len() as u16, assets }
     }
 
+    /// Replaces the balances of the genesis by `scanned_sums`, of which the ledger's are the first, and by `escrow`.
+    pub fn start_at(&mut self, scanned_sums: &[BTreeMap<AssetIndex, Amount>], escrow: &BTreeMap<AssetIndex, Amount>) {
+        let assets = BTreeSet::from_iter(
+            scanned_sums.iter().chain([escrow]).flat_map(BTreeMap::keys).chain(self.assets.keys()).copied(),
+        );
+        for asset in assets {
+            let get_sum = |sums: &BTreeMap<AssetIndex, Amount>| {
+                sums.get(&asset).map_or(0, |&sum| i128::try_from(sum).unwrap_or(i128::MAX))
+            };
+            let supply = self.edit_supply(asset);
+            (supply.ledger_balances, supply.escrow) = (get_sum(&scanned_sums[0]), get_sum(escrow));
+            supply.rollup_balances = scanned_sums[1..].iter().map(get_sum).fold(0, i128::saturating_add);
+            supply.deposits = supply.issued - supply.ledger_balances;
+        }
+    }
+
     /// Returns the amount of each asset that the ledger has newly issued.
     pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) -> Vec<(AssetIndex, Amount)> {
         let mut issued = Vec::new();

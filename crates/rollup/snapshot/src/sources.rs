@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{Bytes, ChainId, Commitment, NodeId};
@@ -51,6 +52,10 @@ impl Pacer {
     }
 }
 
+/// Takes the position of [`Sources::call_peer`], such as to read the responses from an archive or to store them there.
+pub type Transport =
+    Arc<dyn Fn(NodeId, GetSnapshotPart) -> BoxFuture<'static, Result<Bytes, SnapshotError>> + Send + Sync>;
+
 /// The nodes that are asked for the parts of one block's snapshot.
 pub struct Sources {
     network: Network,
@@ -58,6 +63,7 @@ pub struct Sources {
     block_number: u64,
     sources: Mutex<Vec<Source>>,
     pacer: Option<Arc<Pacer>>,
+    transport: Option<Transport>,
 }
 
 /// One open request. Dropping it counts as a failure of its source.
@@ -97,7 +103,12 @@ impl Sources {
             block_number: commitment.block_number,
             sources,
             pacer: None,
+            transport: None,
         }
+    }
+
+    pub fn with_transport(self, transport: Transport) -> Self {
+        Self { transport: Some(transport), ..self }
     }
 
     pub(crate) fn with_pacer(self, pacer: Arc<Pacer>) -> Self {
@@ -130,7 +141,15 @@ impl Sources {
 
     pub(crate) async fn request_part(&self, peer: NodeId, part: SnapshotPart) -> Result<Bytes, SnapshotError> {
         let request = GetSnapshotPart { chain: self.chain, block_number: self.block_number, part };
-        let bytes = self.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT).await?;
+        match &self.transport {
+            Some(transport) => transport(peer, request).await,
+            None => Self::call_peer(&self.network, peer, &request).await,
+        }
+    }
+
+    /// Returns the unverified response of `peer`.
+    pub async fn call_peer(network: &Network, peer: NodeId, request: &GetSnapshotPart) -> Result<Bytes, SnapshotError> {
+        let bytes = network.call_with_idle_timeout(peer, request, IDLE_TIMEOUT).await?;
         metrics::counter!("interlane_snapshot_received_bytes_total").increment(bytes.len() as u64);
         Ok(bytes)
     }
