@@ -4,12 +4,24 @@ use std::time::Duration;
 
 use tracing::{info, warn};
 
+use super::sync::INITIAL_PEER_TIMEOUT;
 use super::{ChainDriver, Halt, Recovery};
 use crate::StorageError;
 use crate::legacy_snapshot::{self, LegacyError, SignerSet};
 use crate::snapshot::LoadedSnapshot;
 
+/// A peer releases the snapshot that it has offered if no part is requested for a while.
+const MAX_OFFER_AGE: Duration = Duration::from_secs(10);
+
 impl ChainDriver {
+    /// Returns whether a snapshot has become the first state of the chain. That spares an allocation of gigabytes.
+    pub(super) async fn import_first_snapshot(&self, recovery: &Recovery) -> bool {
+        let _permit = self.limits.recovery_permits.acquire().await;
+        info!(chain = %self.chain.id(), "catching up");
+        // If the import halts for lack of the allocation, so does the load of the genesis.
+        matches!(self.import_snapshot(0, false, INITIAL_PEER_TIMEOUT, recovery).await, Ok(true))
+    }
+
     /// Returns whether the state is now that of a block above `above_number`. With `is_last_resort`, nothing else can
     /// continue the chain.
     pub(super) async fn import_snapshot(
@@ -20,9 +32,12 @@ impl ChainDriver {
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
         let mut snapshots = Vec::new();
-        if let Some(manifest) = self.snapshots.find_newest(above_number, peer_timeout).await {
-            let _permit = recovery.acquire_load_permit().await;
-            match self.snapshots.load(&manifest).await {
+        if let Some(mut offer) = self.snapshots.find_newest(above_number, peer_timeout).await {
+            let (offered_at, _permit) = (self.node.runtime.now(), recovery.acquire_load_permit().await);
+            if self.node.runtime.now() > offered_at + MAX_OFFER_AGE {
+                offer = self.snapshots.find_newest(above_number, peer_timeout).await.unwrap_or(offer);
+            }
+            match self.snapshots.load(&offer).await {
                 Ok(snapshot) => snapshots.push(snapshot),
                 Err(error) => warn!(chain = %self.chain.id(), %error, "failed to load a snapshot"),
             }
