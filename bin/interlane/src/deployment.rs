@@ -9,7 +9,7 @@ use interlane_launcher::{
     AllocationFile, HostDirectory, NodeError, PidFile, PublicKeys, assemble_network, files, get_allocation_path,
     get_unix_time_ms, import_allocations, keys, listen_for_termination, logging, supervise_nodes, topology::Topology,
 };
-use interlane_rpc_types::NetworkFile;
+use interlane_rpc_types::{NetworkFile, Role};
 
 use crate::output::print_diagnostic;
 
@@ -57,6 +57,9 @@ pub struct GenesisArgs {
     /// Unix time of the genesis. Members who pass the same value get the same network id [default: now]
     #[arg(long, value_name = "MS")]
     timestamp_ms: Option<u64>,
+    /// The network's transactions per second, for the estimate of the disks
+    #[arg(long, value_name = "TPS", default_value_t = 30_000)]
+    load: u32,
 }
 
 pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
@@ -98,6 +101,14 @@ pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
         "Wrote {}\nNetwork id {}\nTimestamp  {timestamp_ms}",
         network_path.display(),
         network_file.genesis.compute_network_id()
+    );
+    println!("Disk for the history at {} tx/s, on the busiest node of each role:", args.load);
+    for (role, estimate) in interlane_launcher::estimate_disks(&topology, args.load.into())? {
+        let subject = if role == Role::Archiver { "each archive".into() } else { role.to_string() };
+        println!("  {subject:<13}{estimate}");
+    }
+    println!(
+        "Each key of a chain's state adds about 45 bytes on its operators and verifiers, and more on its storage nodes."
     );
     Ok(())
 }

@@ -3,6 +3,7 @@
 use std::path::{PathBuf, absolute};
 
 use anyhow::{Context, ensure};
+use interlane_archive::Location;
 use interlane_client::parse::parse_chain;
 use interlane_launcher::{CONFIG_VERSION, ListenConfig, NodeConfig, PidFile, Settings, files, keys};
 use interlane_replica::Upstream;
@@ -25,6 +26,9 @@ pub struct Args {
     /// Follow this replica instead of the network's own nodes. Repeat it for fallbacks
     #[arg(long, value_name = "KEY@HOST:PORT")]
     upstream: Vec<Upstream>,
+    /// Replay all history from this archive: a directory, or s3://BUCKET/PREFIX. Repeat it for several copies
+    #[arg(long, value_name = "LOCATION", value_parser = Location::parse_argument)]
+    archive: Vec<Location>,
     /// Serve JSON-RPC here, each rollup at /CHAIN_ID
     #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:8545")]
     rpc_address: String,
@@ -46,6 +50,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let network = args.network.read_file()?;
     let mut settings: Settings = args.settings.as_deref().map(files::read_toml).transpose()?.unwrap_or_default();
     settings.replica.upstreams.extend(args.upstream);
+    settings.archive.sources.extend(args.archive);
     for name in &args.rollup {
         let chain = parse_chain(name, &network)?;
         ensure!(chain != network.base.chain_id, "--rollup {name} is the base ledger, which has no replicas");

@@ -44,6 +44,9 @@ pub struct ListenConfig {
 pub struct Settings {
     /// The default of each section's `retention_ms`. Without either, everything is kept.
     pub retention_ms: Option<u64>,
+    /// The time from an upgrade to the activation of rules version 4 with a retention. Pruning pauses meanwhile, so the first
+    /// start checks the disk for it. The default is a day.
+    pub upgrade_pause_ms: Option<u64>,
     pub process: ProcessSettings,
     pub base: interlane_validator::Config,
     pub storage: interlane_availability::Config,

@@ -99,6 +99,7 @@ pub(crate) fn assemble_network_with_rules(
             rules: RulesSchedule {
                 fee_changes: topology.list_fee_changes()?,
                 membership: Membership { parameters: consensus, key_holders, ..Membership::default() },
+                history: topology.create_history_policy(public_keys)?,
                 ..RulesSchedule::from_genesis_version(rules_version)
             },
             ..Registry::default()

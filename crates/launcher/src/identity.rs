@@ -46,6 +46,14 @@ impl Identity {
         Ok(identity)
     }
 
+    /// Returns whether an earlier release was the last to use the directory.
+    pub fn is_upgrade(&self) -> io::Result<bool> {
+        let text = self.directory.read_replaceable_file(IDENTITY_FILE)?.unwrap_or_default();
+        let is_current = text.ends_with(FORMAT_SUFFIX.as_bytes())
+            || self.read_manifest()?.is_some_and(|[network, ..]| network.ends_with(FORMAT_SUFFIX));
+        Ok(!is_current && self.has_data()?)
+    }
+
     /// Claims a directory that is new or has a manifest, which must get its suffix before the services convert the data.
     pub fn claim_before_start(&self) -> Result<(), NodeError> {
         let path = self.directory.path();

@@ -39,6 +39,7 @@ pub use allocator::Allocator;
 pub use config::{
     CONFIG_VERSION, ListenConfig, LogFormat, NodeConfig, ProcessSettings, RollupSettings, Settings, has_chains,
 };
+pub use disk::{DiskEstimate, estimate_disks};
 pub use endpoint::create_endpoint;
 pub use error::NodeError;
 pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};

@@ -159,6 +159,11 @@ async fn start_node(
     interlane_settlement::validate_genesis(&genesis).map_err(NodeError::Genesis)?;
     let network = crate::create_endpoint(&runtime, &network_file, Some(key));
     let identity = Identity::check_directory(&network, role)?;
+    if let Some(path) = runtime.get_data_path()
+        && identity.is_upgrade().map_err(NodeError::for_path(path))?
+    {
+        disk::check_upgrade_space(path, &settings, crate::get_unix_time_ms().saturating_sub(genesis.timestamp_ms))?;
+    }
     tracing::info!(name, %role, node_id = %network.node_id(), network_id = %network.network_id(), "starting node");
 
     let started_services = Arc::new(OnceLock::<Services>::new());

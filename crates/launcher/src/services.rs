@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use interlane_archive::ArchiveReader;
 use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::Genesis;
@@ -147,7 +148,7 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
         network,
         genesis,
         allocations,
-        settings: Settings { retention_ms, rollup, replica, rpc, .. },
+        settings: Settings { retention_ms, rollup, replica, rpc, archive, .. },
     } = setup.clone();
     let replica = (role == Role::Replica).then_some(replica);
     if let Some(upstream) = replica.as_ref().and_then(|replica| replica.upstreams.first()) {
@@ -170,6 +171,10 @@ fn start_chains(setup: &NodeSetup) -> Result<RollupHandle, NodeError> {
     if rollup.keep_all_states {
         // A snapshot would skip the states of its blocks.
         (config.state_retention, config.max_replay_duration) = (Duration::MAX, ARCHIVE_MAX_REPLAY_DURATION);
+    }
+    if replica.is_some() {
+        config.archive = ArchiveReader::open(&network, base_client.light_client(), &archive.sources)
+            .map_err(NodeError::for_component("the replica"))?;
     }
     config.replicated_chains = replica.as_ref().map(|replica| replica.chains.clone());
     let handle = interlane_rollup::start(&network, base_client, config)

@@ -101,6 +101,7 @@ test("the operator's manual deploys the example topology and adds an asset", asy
   cpSync(join(repositoryRoot, "deploy"), cwd, { recursive: true });
   const topology = readFileSync(join(cwd, "topology.toml"), "utf8")
     .replace("governors = []", `governors = ["${governor}"]`)
+    .replace("/mnt/interlane-archive", mkdtempSync(join(cwd, "archive-")))
     .replaceAll(/^listen_address.*/gm, "")
     .replaceAll(/(\w+)\.example\.org/g, (_, host) => `127.0.0.${hosts.indexOf(host) + 1}`)
     .replaceAll(/\b85\d0\b/g, () => String((ports[ports.length] = basePort + 3 * ports.length)));

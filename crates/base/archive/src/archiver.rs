@@ -15,9 +15,7 @@ use tracing::{info, warn};
 use crate::manifest::MANIFEST_NAME;
 use crate::segment::get_segment_name;
 use crate::storage::ObjectStorage;
-use crate::{
-    ArchiveError, ArchiveReader, Location, LocationError, MAX_SEGMENT_BLOCKS, Manifest, export, scan, signal,
-};
+use crate::{ArchiveError, ArchiveReader, Location, LocationError, MAX_SEGMENT_BLOCKS, Manifest, export, scan, signal};
 
 pub(crate) const RETRY_DELAY: Duration = Duration::from_secs(1);
 const METRICS_INTERVAL: Duration = Duration::from_secs(1);

@@ -10,7 +10,7 @@ use metrics::gauge;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Returns the bytes that an unprivileged process can still write, and the size of the file system.
-fn measure_space(directory: &Path) -> io::Result<(u64, u64)> {
+pub(super) fn measure_space(directory: &Path) -> io::Result<(u64, u64)> {
     let statistics = rustix::fs::statvfs(directory)?;
     Ok((statistics.f_bavail * statistics.f_frsize, statistics.f_blocks * statistics.f_frsize))
 }

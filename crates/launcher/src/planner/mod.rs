@@ -26,6 +26,7 @@ const VALIDATOR_CORES: f64 = 0.8;
 const STORAGE_CORES: f64 = 0.25;
 const SEQUENCER_CORES: f64 = 0.3;
 const RELAYER_CORES: f64 = 0.25;
+const ARCHIVER_CORES: f64 = 0.25;
 const OPERATOR_CORES_PER_TPS: f64 = 2.1 / 15_000.0;
 const VERIFIER_CORES_PER_TPS: f64 = 3.1 / 30_000.0;
 /// The loads in transactions per second that those runs gave each of these.
@@ -121,6 +122,14 @@ pub fn plan_topology(template: &Topology, inventory: &Inventory, region_loss: Re
         (0..storage_group_count).map(|_| planner.place_group(&storage)).collect::<Result<_, _>>()?;
     for _ in 0..count_needed(2.0 * TPS_PER_RELAYER) {
         planner.place_group(&Group::new("a pair of relayers", Role::Relayer, 2, 1, RELAYER_CORES))?;
+    }
+    if let Some(archives) = topology.history.archives.as_mut().filter(|archives| !archives.is_empty()) {
+        // Nothing but pruning waits for an archiver, so the group may be lost as a whole.
+        let group = Group {
+            max_per_member: 1,
+            ..Group::new("the archivers", Role::Archiver, archives.len(), 0, ARCHIVER_CORES)
+        };
+        *archives = planner.place_group(&group)?.into_iter().zip(std::mem::take(archives).into_values()).collect();
     }
 
     let mut rollups = Vec::from_iter(inventory.rollups.iter().zip(&mut topology.rollups));

@@ -1,6 +1,7 @@
 //! The topology file: a network's hosts, nodes, chains and assets. It holds no keys.
 
 mod fees;
+mod history;
 mod placement;
 mod storage;
 mod validation;
@@ -11,6 +12,7 @@ use std::{
 };
 
 pub use fees::{FeeSettings, PRODUCTION_MIN_BASE_FEE};
+pub use history::HistorySettings;
 use interlane_execution::abi::derive_asset_address;
 use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Parameters};
 use interlane_rpc_types::Role;
@@ -69,6 +71,8 @@ pub struct Topology {
     /// Of every chain. The default minimum base fee is 100, or 1 in a test network.
     #[serde(skip_serializing_if = "FeeSettings::is_empty")]
     pub fees: FeeSettings,
+    #[serde(skip_serializing_if = "HistorySettings::is_empty")]
+    pub history: HistorySettings,
     /// Copied into the configuration of every node.
     pub settings: Settings,
     /// The native asset first.
@@ -99,6 +103,7 @@ impl Default for Topology {
             governor_threshold: None,
             fault_key: None,
             fees: FeeSettings::default(),
+            history: HistorySettings::default(),
             settings: Settings::default(),
             assets: Vec::new(),
             ledger: Chain::default(),
@@ -259,6 +264,8 @@ impl Topology {
     /// Returns the settings of the node `name`. The relayers share the chains among themselves.
     pub fn create_node_settings(&self, name: &str) -> Result<Settings, NodeError> {
         let mut settings = self.settings.clone();
+        settings.retention_ms = settings.retention_ms.or(self.history.retention_ms);
+        settings.archive.location = self.history.find_archive(name).cloned();
         let relayers = Vec::from_iter(self.list_nodes()?.into_iter().filter(|node| node.role == Role::Relayer));
         if let Some(index) = relayers.iter().position(|node| node.name == name) {
             (settings.relayer.index, settings.relayer.count) = (index as u16, relayers.len() as u16);

@@ -42,6 +42,11 @@ impl Topology {
                 rollup.name
             );
         }
+        self.history.validate_archives(nodes)?;
+        require!(
+            self.settings.archive.location.is_none(),
+            "a topology names its archives in history.archives, not in settings.archive.location"
+        );
         let mut host_names = BTreeSet::new();
         for host @ Host { name, address, .. } in &self.hosts {
             require!(host_names.insert(name), "host name {name} appears twice");

@@ -276,3 +276,52 @@ fn local_network_follows_its_zones_and_resumes_only_with_the_same_genesis() {
         "other options",
     );
 }
+
+#[test]
+fn a_production_network_states_its_retention_and_archives_or_keeps_everything() {
+    let assemble = |history: &str, has_archiver: bool| {
+        let mut topology = Topology { history: toml::from_str(history).unwrap(), ..read_example() };
+        topology.hosts.iter_mut().for_each(|host| host.nodes.retain(|name, _| has_archiver || name != "archiver-0"));
+        let names = topology.list_nodes()?.into_iter().map(|node| node.name.to_owned());
+        let keys: interlane_launcher::PublicKeys =
+            names.zip((1..).map(|byte| interlane_primitives::NodeKey::from_secret([byte; 32]).id())).collect();
+        let geneses = interlane_launcher::import_allocations(&topology, tempfile::tempdir().unwrap().path())?;
+        let policy = interlane_launcher::assemble_network(&topology, &keys, geneses, 1)?.genesis.registry.rules.history;
+        Ok((
+            policy.retention_ms,
+            policy.archivers == Vec::from_iter(keys.get("archiver-0").copied()),
+            policy.archive_threshold,
+        ))
+    };
+    let archived = "retention_ms = 9\narchives = { archiver-0 = '/archive' }";
+    assert_eq!(assemble(archived, true).unwrap(), (Some(9), true, 1));
+    assert_eq!(assemble("retention_ms = 9\narchives = {}", false).unwrap(), (Some(9), true, 0));
+    assert_eq!(assemble("keep_everything = true", false).unwrap(), (None, true, 0));
+    assert_error(assemble("", false), "does not say how much history");
+    assert_error(assemble("retention_ms = 9", false), "but no archives");
+    assert_error(assemble("retention_ms = 9\nkeep_everything = true", false), "has both");
+    assert_error(assemble("keep_everything = true", true), "archiver-0 has no location");
+    assert_error(assemble(archived, false), "which is no archiver");
+    assert_error(assemble(&format!("archive_threshold = 2\n{archived}"), true), "archive_threshold");
+}
+
+#[test]
+fn only_the_archive_of_the_example_grows_without_end() {
+    let (mut topology, archiver) = (read_example(), interlane_rpc_types::Role::Archiver);
+    let settings = topology.create_node_settings("archiver-0").unwrap();
+    assert_eq!((settings.retention_ms, settings.archive.location.is_some()), (Some(604_800_000), true));
+    let estimates = interlane_launcher::estimate_disks(&topology, 30_000.0).unwrap();
+    assert_eq!(estimates.len(), 5);
+    for (role, estimate) in &estimates {
+        assert_eq!((estimate.yearly_bytes > 0.0, estimate.steady_bytes > 0.0), (*role == archiver, *role != archiver));
+    }
+    // A storage node has every batch for 7 days, an eighth of that, and 3 days without an archive.
+    assert_eq!(estimates[&interlane_rpc_types::Role::Storage].to_string(), "5.1 TB");
+    topology.history.retention_ms = None;
+    assert!(
+        interlane_launcher::estimate_disks(&topology, 1.0)
+            .unwrap()
+            .values()
+            .all(|estimate| estimate.yearly_bytes > 0.0)
+    );
+}

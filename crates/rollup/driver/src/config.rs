@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use interlane_archive::ArchiveReader;
 use interlane_primitives::{ChainId, Genesis};
 use interlane_rollup_state::AllocationLoader;
 
@@ -15,6 +16,8 @@ pub struct Config {
     pub load_allocation: AllocationLoader,
     /// Makes the node a read replica of these rollups, or of all if the list is empty.
     pub replicated_chains: Option<Vec<ChainId>>,
+    /// Makes a read replica replay whatever history this archive has, where it would load a recent snapshot.
+    pub archive: Option<ArchiveReader>,
     /// How long blocks and resolved messages are kept. `None` keeps them forever.
     pub retention: Option<Duration>,
     /// Memory for one chain's admitted and unfinalized transactions.
@@ -44,6 +47,7 @@ impl Config {
             genesis,
             load_allocation,
             replicated_chains: None,
+            archive: None,
             retention: None,
             pool_capacity_bytes: buffered_seconds * 64 * 1024 * 1024,
             deferred_capacity_bytes: (*DEFAULT_STATE_MEMORY_BYTES / 4).min(4 << 30),

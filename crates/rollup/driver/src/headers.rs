@@ -63,9 +63,16 @@ impl FinalizedHeaders {
 
     async fn load_ancestors(&self, trusted: BlockRef, first_height: Height) -> Result<(), FetchError> {
         let fetched = self.client.fetch_headers(trusted, trusted.height - first_height + 1).await?;
-        let entries = fetched.into_iter().map(|header| (header.height, (header.compute_hash(), Arc::new(header))));
-        self.headers.write().extend(entries);
+        self.insert_older(fetched);
         Ok(())
+    }
+
+    /// Adds those of the finalized `headers` that are not above the newest one.
+    pub fn insert_older(&self, mut headers: Vec<Header>) {
+        let newest_height = self.get_newest_height();
+        headers.retain(|header| header.height <= newest_height);
+        let entries = headers.into_iter().map(|header| (header.height, (header.compute_hash(), Arc::new(header))));
+        self.headers.write().extend(entries);
     }
 }
 

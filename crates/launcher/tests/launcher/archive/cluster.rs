@@ -11,11 +11,12 @@ use interlane_audit::{AuditConfig, AuditError, AuditReport, Auditor};
 use interlane_execution::abi::IGateway;
 use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
 use interlane_launcher::{AllocationLoader, NodeSetup, Services, Settings};
-use interlane_network::Network;
+use interlane_network::{Direction, Network};
 use interlane_primitives::{Address, AssetIndex, ChainId, GATEWAY_ADDRESS, Genesis, Hash, Height, NodeKey};
 use interlane_rpc_types::Role;
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
 use interlane_settlement::testing::TestNetwork;
+use interlane_wire::snapshot::GetManifest;
 
 use super::store::TestStore;
 
@@ -31,11 +32,15 @@ pub struct Cluster {
     pub keys: TestNetwork,
     pub settings: Settings,
     pub store: Arc<TestStore>,
-    pub archiver_key: NodeKey,
     pub nodes: BTreeMap<String, Services>,
+    networks: Vec<(Role, Network)>,
     pub payment_count: u64,
     allocations: AllocationLoader,
     wallet: Wallet,
+}
+
+pub fn create_archiver_key() -> NodeKey {
+    NodeKey::from_secret([200; 32])
 }
 
 /// Runs `test` once every node is ready. The archiver has not been started.
@@ -61,8 +66,8 @@ pub fn run_cluster(configure: impl FnOnce(&mut Genesis, &mut Settings), test: im
             keys,
             settings,
             store,
-            archiver_key: NodeKey::from_secret([200; 32]),
             nodes: BTreeMap::new(),
+            networks: Vec::new(),
             payment_count: 0,
             allocations: Arc::new(move |_| Ok(allocation.clone())),
             wallet,
@@ -91,12 +96,20 @@ impl Cluster {
         let genesis = Arc::new(self.keys.genesis.clone());
         let network = Network::from_genesis(&self.simulation.start_process(host), &genesis, Some(key));
         network.listen(&format!("{host}:1")).unwrap();
+        self.networks.push((role, network.clone()));
         let setup = NodeSetup { role, network, genesis, allocations: self.allocations.clone(), settings };
         self.nodes.insert(host.into(), Services::start(&setup).await.unwrap());
     }
 
+    /// Keeps the storage nodes from learning of any further snapshot.
+    pub fn stop_snapshots(&self) {
+        for (_, network) in self.networks.iter().filter(|(role, _)| *role == Role::Base) {
+            network.intercept_requests::<GetManifest>(Direction::Outgoing, |_, _| None);
+        }
+    }
+
     pub async fn start_archiver(&mut self) {
-        self.start_node(ARCHIVER, Role::Archiver, self.archiver_key.clone(), self.settings.clone()).await;
+        self.start_node(ARCHIVER, Role::Archiver, create_archiver_key(), self.settings.clone()).await;
     }
 
     pub fn get_archiver(&self) -> &Handle {

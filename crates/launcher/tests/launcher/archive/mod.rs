@@ -3,4 +3,5 @@
 mod audit;
 mod cluster;
 mod export;
+mod floor;
 mod store;

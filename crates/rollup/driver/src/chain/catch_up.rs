@@ -175,6 +175,7 @@ impl ChainDriver {
     /// rollup can be below it although none of its later inputs is pruned.
     async fn fetch_retained_height(&self) -> Height {
         match self.node.get_floor_height() {
+            _ if self.node.config.archive.is_some() => 0,
             // The replay detects a missing input, so the unproved height is safe.
             0 => self.node.base_client.fetch(&GetBaseStatus, |status| Ok(status.earliest_height)).await.unwrap_or(0),
             floor_height => floor_height,

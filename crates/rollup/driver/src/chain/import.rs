@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use interlane_archive::ArchiveReader;
+use interlane_snapshot::Import;
 use tracing::{info, warn};
 
 use super::sync::INITIAL_PEER_TIMEOUT;
@@ -31,6 +33,12 @@ impl ChainDriver {
         peer_timeout: Duration,
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
+        if let Some(archive) = &self.node.config.archive {
+            let result = self.import_archived_snapshot(archive, above_number, recovery).await;
+            return Ok(result
+                .inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to load the archive's snapshot"))
+                .unwrap_or(false));
+        }
         let mut snapshots = Vec::new();
         if let Some(mut offer) = self.snapshots.find_newest(above_number, peer_timeout).await {
             let (offered_at, _permit) = (self.node.runtime.now(), recovery.acquire_load_permit().await);
@@ -48,6 +56,26 @@ impl ChainDriver {
         let Some(oldest) = snapshots.pop() else { return Ok(false) };
         let result = self.install_snapshot(oldest, snapshots).await;
         Ok(result.inspect_err(|error| warn!(chain = %self.chain.id(), %error, "failed to store a snapshot")).is_ok())
+    }
+
+    /// A node with an archive skips no block that the archive has, so it loads only the snapshot at the archive's start.
+    async fn import_archived_snapshot(
+        &self,
+        archive: &ArchiveReader,
+        above_number: u64,
+        recovery: &Recovery,
+    ) -> Result<bool, Box<dyn std::error::Error + Send + Sync>> {
+        let (index, start_height @ 1..) = (self.chain.index(), archive.find_start().await?) else { return Ok(false) };
+        let origin = archive.read_origin(start_height).await?;
+        let Some(manifest) = origin.find_snapshot(index).filter(|manifest| manifest.header().number > above_number)
+        else {
+            return Ok(false);
+        };
+        let (_permit, import) =
+            (recovery.acquire_load_permit().await, Import::new(self.chain.store().clone(), manifest.clone()));
+        let snapshot = import.load_items(&self.node.runtime, origin.download_snapshot(index), start_height + 1).await?;
+        self.install_snapshot(snapshot, Vec::new()).await?;
+        Ok(true)
     }
 
     /// Returns the newest snapshots of a threshold of verifiers, newest first, of which one omits no unresolved entry. Fewer

@@ -116,7 +116,8 @@ impl Backfill {
         let validators = &registry.chains[usize::from(ChainIndex::LEDGER.0)].verifiers;
         let statuses = join_all(validators.iter().map(|&validator| self.call_peer(validator, &GetBaseStatus))).await;
         // The replay fails at once if the chain has an input that is pruned, so this height needs no proof.
-        let earliest_height = statuses.iter().flatten().map(|status| status.earliest_height).min().unwrap_or(0);
+        let earliest_height = statuses.iter().flatten().map(|status| status.earliest_height).min();
+        let earliest_height = earliest_height.filter(|_| self.node.config.archive.is_none()).unwrap_or(0);
         if has_origin && earliest_height > 0 {
             let filter = ChainFilter::Only([self.driver.chain.index()].into_iter().collect());
             let earliest = self.node.base_client.fetch_state_at(earliest_height, &filter).await;

@@ -3,16 +3,17 @@
 //! The unit of work is a span of consecutive blocks: one request fetches its batches, and one job recovers their
 //! senders. The feed is read only a few spans and one input window ahead, so a long replay takes bounded memory.
 
+mod archived;
 mod reader;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedBatch, prepare_batches};
 use interlane_follower::{FeedError, FetchError};
 use interlane_network::NetworkError;
-use interlane_primitives::{Commitment, Hash, Height};
+use interlane_primitives::{Batch, Commitment, Hash, Height};
 use interlane_runtime::Task;
 use interlane_wire::Refusal;
 
@@ -37,6 +38,8 @@ pub(super) enum ReplayError {
     Feed(#[from] FeedError),
     #[error(transparent)]
     Batch(#[from] BatchError),
+    #[error(transparent)]
+    Archive(#[from] interlane_archive::ArchiveError),
     #[error("the input of block {number} is below the state's resume height")]
     MissingInput { number: u64 },
     #[error("wrong hash of a replayed block: expected {expected}, actual {actual}")]
@@ -134,7 +137,8 @@ impl Replay {
             }
             let span = self.reader.read_span(oldest, &is_end).await?;
             let digests = span.blocks.iter().flat_map(|input| list_batches(&input.input)).map(|info| info.digest);
-            let preparation = self.driver.clone().prepare_span(digests.collect(), self.peer_timeout, jobs.clone());
+            let (digests, archived) = (digests.collect(), self.reader.take_archived_batches());
+            let preparation = self.driver.clone().prepare_span(digests, archived, self.peer_timeout, jobs.clone());
             let batches = self.driver.node.runtime.spawn(preparation).abort_on_drop();
             self.prefetched.push_back(PrefetchedSpan { span, batches });
         }
@@ -185,7 +189,7 @@ impl Replay {
                 }
                 // The validators may have pruned it, and then only a snapshot helps.
                 Err(ExecutionError::MissingHeader(height)) => {
-                    self.reader.headers.load_cited_header(height, self.ready[0].input.cursor.anchor).await?
+                    self.reader.load_cited_header(height, self.ready[0].input.cursor.anchor).await?
                 }
                 Err(error) => self.driver.wait_for_dependency(error).await.map_err(Halt::from)?,
             }
@@ -194,14 +198,19 @@ impl Replay {
 }
 
 impl ChainDriver {
-    /// Fetches the batches with `digests`, and recovers their senders.
+    /// Fetches the batches with `digests` that are not among `archived`, and recovers their senders.
     async fn prepare_span(
         self: Arc<Self>,
         digests: Vec<Hash>,
+        archived: HashMap<Hash, Batch>,
         peer_timeout: Duration,
         jobs: BulkJobs,
     ) -> Result<PreparedBatches, ReplayError> {
-        let batches = self.batches.fetch_old_batches(&digests, peer_timeout).await?;
+        let missing = Vec::from_iter(digests.iter().copied().filter(|digest| !archived.contains_key(digest)));
+        let mut fetched = self.batches.fetch_old_batches(&missing, peer_timeout).await?.into_iter();
+        let batches = Vec::from_iter(
+            digests.iter().filter_map(|digest| archived.get(digest).cloned().or_else(|| fetched.next())),
+        );
         let (network_id, chain) = (self.node.network.network_id(), self.chain.id());
         let prepare = move || {
             let items = Vec::from_iter(batches.iter().map(|batch| batch.decode_items().unwrap_or_default()));

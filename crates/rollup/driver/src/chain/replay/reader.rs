@@ -1,13 +1,16 @@
 //! Reads a chain's finalized inputs and commitments in spans: first those that it pins below the start, then a base feed.
+//! A node with an archive reads both from there, for as long as that has them.
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 
 use interlane_execution::ChainState;
-use interlane_follower::{BaseFeed, InputReader};
-use interlane_primitives::{BlockInput, Commitment, Hash, Height, InputCursor};
+use interlane_follower::{BaseBlock, BaseFeed, InputReader};
+use interlane_primitives::{Batch, BlockInput, BlockRef, Commitment, Hash, Height, InputCursor};
 use interlane_wire::base::ChainFilter;
+use tracing::warn;
 
+use super::archived::{ArchivedItem, ArchivedLog};
 use super::{ReplayError, Span};
 use crate::chain::{ChainDriver, FinalizedBlock};
 use crate::headers::FinalizedHeaders;
@@ -46,7 +49,9 @@ pub(super) struct SpanReader {
     /// The newest of them that matches the inputs, until the caller takes it.
     pub skipped_state: Option<ChainState>,
     pinned: Option<PinnedInputs>,
-    feed: BaseFeed,
+    /// Absent while `archived` is read.
+    feed: Option<BaseFeed>,
+    archived: Option<ArchivedLog>,
     pub headers: Arc<FinalizedHeaders>,
     pub position: FeedPosition,
     /// Stays set, because an end that follows the head can move faster than a span's round trip.
@@ -59,30 +64,66 @@ impl SpanReader {
         start: &FinalizedBlock,
         executed: VecDeque<ChainState>,
     ) -> Result<Self, ReplayError> {
-        let (client, index) = (&driver.node.base_client, driver.chain.index());
-        let filter = ChainFilter::Only([index].into_iter().collect());
-        let base = client.fetch_state_at(start.resume_height.saturating_sub(1), &filter).await?;
-        let headers = Arc::new(FinalizedHeaders::new(client.clone()));
-        headers.insert(base.header.block().hash, base.header.header());
-        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record);
-        let input = start.state.header().input_cursor();
+        let (input, height) = (start.state.header().input_cursor(), start.resume_height.saturating_sub(1));
         let mut opened = Self {
             driver: driver.clone(),
             executed,
             skipped_state: None,
             pinned: None,
-            feed: client.follow(base, filter, true),
-            headers,
+            feed: None,
+            archived: None,
+            headers: Arc::new(FinalizedHeaders::new(driver.node.base_client.clone())),
             position: FeedPosition { input, committed_number: input.number },
             end: None,
         };
-        if let Some(record) = record.filter(|record| record.input.number > input.number)
-            && !opened.skip_to_executed(record.input.number, record.input.hash)
+        // Before the first floor, an earlier release may have pruned any height.
+        let floor_height = driver.node.get_floor_height();
+        if let Some(archive) =
+            driver.node.config.archive.as_ref().filter(|_| floor_height == 0 || height < floor_height)
         {
-            let reader = client.open_inputs(index, input.number, record.input).await?;
-            opened.pinned = Some(PinnedInputs { reader, page: Default::default(), commitment: record.commitment });
+            match ArchivedLog::open(archive, driver.chain.index(), input, height, &opened.headers).await {
+                Ok(archived) => opened.archived = archived,
+                Err(error) => warn!(chain = %driver.chain.id(), %error, "replaying without the archive"),
+            }
+        }
+        if opened.archived.is_none() {
+            opened.open_feed(height).await?;
         }
         Ok(opened)
+    }
+
+    /// Continues with the validators' blocks after `height`.
+    async fn open_feed(&mut self, height: Height) -> Result<(), ReplayError> {
+        let (client, index) = (self.driver.node.base_client.clone(), self.driver.chain.index());
+        let filter = ChainFilter::Only([index].into_iter().collect());
+        let base = client.fetch_state_at(height, &filter).await?;
+        self.headers.insert(base.header.block().hash, base.header.header());
+        let record = base.chains.iter().find(|chain| chain.proof.index == index).map(|chain| chain.record);
+        self.feed = Some(client.follow(base, filter, true));
+        let number = self.position.input.number;
+        if let Some(record) = record.filter(|record| record.input.number > number)
+            && !self.skip_to_executed(record.input.number, record.input.hash)
+        {
+            let reader = client.open_inputs(index, number, record.input).await?;
+            self.pinned = Some(PinnedInputs { reader, page: Default::default(), commitment: record.commitment });
+        }
+        Ok(())
+    }
+
+    /// Returns the batches that the archive has supplied since the last call.
+    pub fn take_archived_batches(&mut self) -> HashMap<Hash, Batch> {
+        self.archived.as_mut().map(|archived| std::mem::take(&mut archived.batches)).unwrap_or_default()
+    }
+
+    /// Loads the header at `height`, which a finalized input with `anchor` cites.
+    pub async fn load_cited_header(&mut self, height: Height, anchor: BlockRef) -> Result<(), ReplayError> {
+        if let Some(archived) = self.archived.as_ref().filter(|archived| height <= archived.height) {
+            archived.load_header(height, &self.headers).await?;
+        }
+        if self.headers.get_header(height).is_none() {
+            self.headers.load_cited_header(height, anchor).await?;
+        }
+        Ok(())
     }
 
     /// Returns whether `headers` would, after the next base block, still hold every header that the `oldest` unexecuted
@@ -110,7 +151,9 @@ impl SpanReader {
             } else if self.pinned.is_some() {
                 self.read_pinned_input(&mut span).await?;
             // Every end is at or below the live feed's height, which can only have grown since `is_end` was called.
-            } else if self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height() {
+            } else if self.archived.as_ref().is_none_or(ArchivedLog::has_passed_origin)
+                && self.headers.get_newest_height() >= self.driver.chain.read_progress().finalized_height()
+            {
                 self.end = Some(FeedEnd::Exhausted);
                 break;
             } else {
@@ -129,8 +172,17 @@ impl SpanReader {
             self.pinned = None;
             return Ok(());
         };
+        self.push_pinned_input(span, &input, commitment)
+    }
+
+    fn push_pinned_input(
+        &mut self,
+        span: &mut Span<ChainInput>,
+        input: &BlockInput,
+        commitment: Commitment,
+    ) -> Result<(), ReplayError> {
         // A replay that resumes after this input starts at the same base block.
-        self.push_input(span, &input, self.headers.get_newest_height() + 1)?;
+        self.push_input(span, input, self.headers.get_newest_height() + 1)?;
         if input.number == commitment.block_number {
             self.push_commitment(span, commitment, 0);
         }
@@ -138,9 +190,22 @@ impl SpanReader {
     }
 
     async fn read_base_blocks(&mut self, span: &mut Span<ChainInput>) -> Result<(), ReplayError> {
-        for block in self.feed.next().await?.finalized {
-            self.headers.insert(block.hash, &block.header);
-            let Some(update) = block.find_chain(self.driver.chain.index()) else { continue };
+        if let Some(feed) = &mut self.feed {
+            return feed.next().await?.finalized.iter().try_for_each(|block| self.push_block(span, block));
+        }
+        let archived = self.archived.as_mut().expect("a reader has a feed or an archive");
+        match (archived.read_next(&self.headers).await, archived.height) {
+            (Ok(ArchivedItem::Input(pinned)), _) => self.push_pinned_input(span, &pinned.0, pinned.1),
+            (Ok(ArchivedItem::Block(block)), _) => self.push_block(span, &block),
+            // The archive has ended or failed. If the validators lack the blocks too, its error is the cause.
+            (Err(error), height) if archived.has_passed_origin() => self.open_feed(height).await.or(Err(error.into())),
+            (Err(error), _) => Err(error.into()),
+        }
+    }
+
+    fn push_block(&mut self, span: &mut Span<ChainInput>, block: &BaseBlock) -> Result<(), ReplayError> {
+        self.headers.insert(block.hash, &block.header);
+        if let Some(update) = block.find_chain(self.driver.chain.index()) {
             update.inputs.iter().try_for_each(|input| self.push_input(span, input, block.header.height))?;
             self.push_commitment(span, update.chain.record.commitment, block.header.height);
         }
