@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::{Command, Stdio};
 
+use interlane_client::{Deadline, SendRequest, Status};
 use interlane_follower::BaseClient;
 use interlane_launcher::monitoring::{fetch_metrics, fetch_readiness};
 use interlane_launcher::{NodeConfig, files, keys};
@@ -20,7 +21,7 @@ use crate::devnet::start_devnet;
 use crate::load::{execute_payment, get_wallet};
 use crate::monitoring::{fetch_metric, wait_until_above};
 use crate::program::{Daemon, Workspace, send_signal, wait_until};
-use crate::replicas::list_addresses;
+use crate::replicas::{Replica, list_addresses};
 
 /// Short blocks fill a segment in 2.6 s.
 const DEVNET_OPTIONS: &str = "--rollups 2 --block-time-ms 20";
@@ -53,7 +54,7 @@ async fn count_executed_messages(workspace: &Workspace, options: &str) -> Result
     Ok(serde_json::from_str::<Value>(&output).unwrap()["report"]["messages"]["executed"].as_u64().unwrap())
 }
 
-async fn wait_for_executed_messages(workspace: &Workspace, options: &str, expected: u64) {
+pub async fn wait_for_executed_messages(workspace: &Workspace, options: &str, expected: u64) {
     wait_until(async || match count_executed_messages(workspace, options).await {
         Ok(actual) if actual == expected => Ok(()),
         other => Err(other),
@@ -90,15 +91,15 @@ impl S3Server {
     }
 }
 
-struct Archiver {
-    id: NodeId,
+pub struct Archiver {
+    pub id: NodeId,
     metrics_url: String,
 }
 
 impl Archiver {
     const ARGUMENTS: &str = "node --config archiver.toml";
 
-    fn configure(workspace: &Workspace, location: &str, sources: &[&str]) -> Self {
+    pub fn configure(workspace: &Workspace, location: &str, sources: &[&str]) -> Self {
         let mut config = NodeConfig::read(&workspace.get_path("devnet/config/relayer-0.toml")).unwrap();
         let [_, _, metrics_address] = list_addresses(workspace, 0);
         (config.role, config.listen.metrics) = (Role::Archiver, Some(metrics_address.clone()));
@@ -111,11 +112,11 @@ impl Archiver {
         Self { id, metrics_url: format!("http://{metrics_address}") }
     }
 
-    fn start(&self, workspace: &Workspace) -> Daemon {
+    pub fn start(&self, workspace: &Workspace) -> Daemon {
         Daemon(create_command(workspace, Self::ARGUMENTS, Some(SECRET_KEY)).spawn().unwrap())
     }
 
-    async fn wait_for_error(&self, expected: &str) {
+    pub async fn wait_for_error(&self, expected: &str) {
         wait_until(async || match fetch_readiness(&self.metrics_url, self.id).await {
             Err(reason) if reason.contains(expected) => Ok(()),
             readiness => Err(readiness),
@@ -172,6 +173,49 @@ async fn an_s3_archive_survives_an_outage_and_damage_and_is_replaced_by_a_direct
     wait_for_executed_messages(&workspace, "--offline --archive copy", 2).await;
     let expected = format!("interlane_disk_available_bytes{{directory=\"{}\"}}", directory.display());
     wait_until_above(&archiver.metrics_url, &expected, 0.0).await;
+}
+
+#[tokio::test]
+async fn a_replica_from_the_archive_proves_outcomes_that_every_other_node_has_pruned() {
+    let workspace = Workspace::new().await;
+    std::fs::write(workspace.get_path("settings.toml"), "retention_ms = 2000").unwrap();
+    std::fs::create_dir(workspace.get_path("archive")).unwrap();
+    let (_devnet, client, payment) =
+        start_devnet(&workspace, &format!("{DEVNET_OPTIONS} --settings settings.toml")).await;
+    let archiver = Archiver::configure(&workspace, workspace.get_path("archive").to_str().unwrap(), &[]);
+    let _archiver_process = archiver.start(&workspace);
+    // A call of an address without code reverts.
+    let reverted = SendRequest { gas_limit: Some(50_000), deadline: Deadline::Never, ..payment.clone() };
+    let mut outcomes = Vec::new();
+    for (request, expected) in [(&payment, Status::Executed), (&reverted, Status::Returned)] {
+        let id = client.send_message(&get_wallet(0), request).await.unwrap();
+        assert_eq!(client.wait_for_outcome(payment.source, id).await.unwrap().status, expected);
+        outcomes.push((id, expected));
+    }
+    let network = Network::from_genesis(&Runtime::without_storage(), &client.network().genesis, None);
+    let base = BaseClient::new(&network, &client.network().genesis).unwrap();
+    let payment_height = base.wait_for_state(0, &ChainFilter::All).await.header.block().height;
+    let operation = format!("set-history --retention 1s --snapshot-interval 1s --archivers {}", archiver.id);
+    for action in [&operation, "sign --key devnet/keys/governor.key", "submit"] {
+        workspace.run_command(&format!("change --network devnet {action}")).await;
+    }
+    wait_until(async || {
+        // The history is pruned by blocks, so the chains must go on.
+        execute_payment(&client, &get_wallet(1), &payment).await;
+        let floor_height = base.wait_for_state(0, &ChainFilter::All).await.header.header().get_floor_height();
+        let is_pruned = floor_height > payment_height + 256
+            && base.fetch_state_at(payment_height, &ChainFilter::All).await.is_err();
+        is_pruned.then_some(()).ok_or(floor_height)
+    })
+    .await;
+
+    let replica = Replica::start(&workspace, 1, "--archive archive").await;
+    let replica_client = replica.connect_client(&client).await;
+    for (id, expected) in outcomes {
+        assert_eq!(replica_client.wait_for_outcome(payment.source, id).await.unwrap().status, expected);
+    }
+    assert!(workspace.run_command("audit --network devnet").await.contains("The earlier history is not audited"));
+    assert!(workspace.run_command("audit --network devnet --archive archive").await.contains(" 1 returned"));
 }
 
 #[tokio::test]

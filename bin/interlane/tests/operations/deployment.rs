@@ -37,6 +37,10 @@ impl Deployment {
 
     async fn start_topology(workspace: Workspace, mut topology: Topology, alter_genesis: fn(&mut Genesis)) -> Self {
         (topology.test_network, topology.verifier_change_delay) = (true, Some(40));
+        std::fs::create_dir(workspace.get_path("archive")).unwrap();
+        for location in topology.history.archives.iter_mut().flat_map(BTreeMap::values_mut) {
+            *location = workspace.get_path("archive").to_str().unwrap().parse().unwrap();
+        }
         let mut ports = (workspace.ports.base_port()..).step_by(PORTS_PER_NODE.into());
         for host in &mut topology.hosts {
             (host.address, host.listen_address) = ("localhost".into(), Some("127.0.0.1".into()));
@@ -380,7 +384,9 @@ async fn the_plan_of_forty_members_gives_a_production_genesis() {
         std::fs::write(workspace.get_path(&format!("{name}.json")), keys).unwrap();
         key_files += &format!(" {name}.json");
     }
-    workspace.run_command(&format!("genesis --topology planned.toml --output-dir . --public-keys {key_files}")).await;
+    let command = format!("genesis --topology planned.toml --output-dir . --load 60000 --public-keys {key_files}");
+    let output = workspace.run_command(&command).await;
+    assert!(output.contains("at 60000 tx/s") && output.contains("TB more each year"), "{output}");
     let registry = NetworkFile::read(&workspace.get_path("network.json")).unwrap().genesis.registry;
     assert_eq!((registry.validators().len(), registry.chains.len()), (40, 41));
     assert!(registry.storage_groups.iter().flatten().all(|node| !registry.validators().contains(node)));

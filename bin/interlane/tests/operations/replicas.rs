@@ -34,7 +34,7 @@ pub fn list_addresses(workspace: &Workspace, index: u16) -> [String; 3] {
     [0, 1, 2].map(|offset| format!("127.0.0.1:{}", workspace.ports.base_port() + 70 + 3 * index + offset))
 }
 
-struct Replica {
+pub struct Replica {
     daemon: Daemon,
     upstream: Upstream,
     rpc_address: String,
@@ -42,7 +42,7 @@ struct Replica {
 }
 
 impl Replica {
-    async fn start(workspace: &Workspace, index: u16, options: &str) -> Self {
+    pub async fn start(workspace: &Workspace, index: u16, options: &str) -> Self {
         let [rpc_address, address, metrics_address] = list_addresses(workspace, index);
         let daemon = workspace.start_daemon(&format!(
             "replica --network devnet --data-dir replica-{index} --rpc-address {rpc_address} --peer-address {address} \
@@ -67,7 +67,7 @@ impl Replica {
     }
 
     /// Waits until the replica is ready, and returns a client that has no other endpoint for any rollup.
-    async fn connect_client(&self, client: &Client) -> Client {
+    pub async fn connect_client(&self, client: &Client) -> Client {
         wait_until(async || self.check_ready().await).await;
         let mut network = client.network().clone();
         network.rollups.iter_mut().for_each(|rollup| rollup.rpc_urls = vec![self.format_url(rollup.chain_id)]);

@@ -54,12 +54,6 @@ impl HistorySettings {
             let owner = *owners.entry((location.to_string(), host)).or_insert(node.name);
             require!(owner == node.name, "nodes {owner} and {} have the same location in history.archives", node.name);
         }
-        for name in self.archives.iter().flat_map(BTreeMap::keys) {
-            require!(
-                archivers.iter().any(|node| node.name == name),
-                "history.archives names {name}, which is no archiver of any host"
-            );
-        }
         Ok(())
     }
 }
@@ -80,7 +74,12 @@ impl Topology {
             "[history] has retention_ms but no archives; name an archiver and its location, or set archives = {{}} to \
              lose the older history for good"
         );
-        let archivers = Vec::from_iter(archives.iter().flat_map(BTreeMap::keys).map(|name| public_keys[name]));
+        let (nodes, mut archivers) = (self.list_nodes()?, Vec::new());
+        for name in archives.iter().flat_map(BTreeMap::keys) {
+            let is_archiver = nodes.iter().any(|node| node.name == name && node.role == Role::Archiver);
+            require!(is_archiver, "history.archives names {name}, which is no archiver of any host");
+            archivers.push(public_keys[name]);
+        }
         Ok(HistoryPolicy {
             retention_ms: *retention_ms,
             snapshot_interval_ms: snapshot_interval_ms.unwrap_or(HistoryPolicy::default().snapshot_interval_ms),

@@ -174,7 +174,8 @@ fn create_consortium(member_count: usize, storage_count: usize) -> Topology {
             ..Host::default()
         }
     };
-    Topology { hosts: (0..member_count).map(create_host).collect(), ..read_example() }
+    let history = toml::from_str("keep_everything = true").unwrap();
+    Topology { hosts: (0..member_count).map(create_host).collect(), history, ..read_example() }
 }
 
 #[test]
@@ -279,14 +280,11 @@ fn local_network_follows_its_zones_and_resumes_only_with_the_same_genesis() {
 
 #[test]
 fn a_production_network_states_its_retention_and_archives_or_keeps_everything() {
-    let assemble = |history: &str, has_archiver: bool| {
+    let create_policy = |history: &str, has_archiver: bool| {
         let mut topology = Topology { history: toml::from_str(history).unwrap(), ..read_example() };
         topology.hosts.iter_mut().for_each(|host| host.nodes.retain(|name, _| has_archiver || name != "archiver-0"));
-        let names = topology.list_nodes()?.into_iter().map(|node| node.name.to_owned());
-        let keys: interlane_launcher::PublicKeys =
-            names.zip((1..).map(|byte| interlane_primitives::NodeKey::from_secret([byte; 32]).id())).collect();
-        let geneses = interlane_launcher::import_allocations(&topology, tempfile::tempdir().unwrap().path())?;
-        let policy = interlane_launcher::assemble_network(&topology, &keys, geneses, 1)?.genesis.registry.rules.history;
+        let keys = derive_public_keys(&topology);
+        let policy = assemble(&topology, &keys)?.genesis.registry.rules.history;
         Ok((
             policy.retention_ms,
             policy.archivers == Vec::from_iter(keys.get("archiver-0").copied()),
@@ -294,15 +292,15 @@ fn a_production_network_states_its_retention_and_archives_or_keeps_everything() 
         ))
     };
     let archived = "retention_ms = 9\narchives = { archiver-0 = '/archive' }";
-    assert_eq!(assemble(archived, true).unwrap(), (Some(9), true, 1));
-    assert_eq!(assemble("retention_ms = 9\narchives = {}", false).unwrap(), (Some(9), true, 0));
-    assert_eq!(assemble("keep_everything = true", false).unwrap(), (None, true, 0));
-    assert_error(assemble("", false), "does not say how much history");
-    assert_error(assemble("retention_ms = 9", false), "but no archives");
-    assert_error(assemble("retention_ms = 9\nkeep_everything = true", false), "has both");
-    assert_error(assemble("keep_everything = true", true), "archiver-0 has no location");
-    assert_error(assemble(archived, false), "which is no archiver");
-    assert_error(assemble(&format!("archive_threshold = 2\n{archived}"), true), "archive_threshold");
+    assert_eq!(create_policy(archived, true).unwrap(), (Some(9), true, 1));
+    assert_eq!(create_policy("retention_ms = 9\narchives = {}", false).unwrap(), (Some(9), true, 0));
+    assert_eq!(create_policy("keep_everything = true", false).unwrap(), (None, true, 0));
+    assert_error(create_policy("", false), "does not say how much history");
+    assert_error(create_policy("retention_ms = 9", false), "but no archives");
+    assert_error(create_policy("retention_ms = 9\nkeep_everything = true", false), "has both");
+    assert_error(create_policy("keep_everything = true", true), "archiver-0 has no location");
+    assert_error(create_policy(archived, false), "which is no archiver");
+    assert_error(create_policy(&format!("archive_threshold = 2\n{archived}"), true), "archive_threshold");
 }
 
 #[test]

@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 
 use super::recording::RETENTION_MS;
 use super::{Release, call_method, check_answers};
+use crate::archive::{Archiver, wait_for_executed_messages};
 use crate::damage::wait_for_metric;
 use crate::program::{Daemon, wait_until};
 
@@ -161,4 +162,21 @@ async fn unresolved_messages_survive_the_first_floor_and_the_loss_of_every_rollu
     network.rebuild_nodes(is_rollup_node).await;
     check_answers(&network.release.recording.state_answers).await;
     network.resolve_recorded_messages().await;
+}
+
+#[tokio::test]
+async fn an_archive_starts_at_the_first_certified_snapshots_with_the_unresolved_messages() {
+    let network = PrunedNetwork::start(|_| false).await;
+    let (workspace, directory) = (&network.release.workspace, network.release.workspace.get_path("archive"));
+    std::fs::create_dir(&directory).unwrap();
+    let archiver = Archiver::configure(workspace, directory.to_str().unwrap(), &[]);
+    let _archiver_process = archiver.start(workspace);
+    archiver.wait_for_error("no later state is certified yet").await;
+    network.activate_rules().await;
+    let policy = format!("set-history --retention 1s --snapshot-interval 1s --archivers {}", archiver.id);
+    network.release.apply_change(&policy).await;
+    network.wait_for_header(|header| header.get_floor_height() > 0).await;
+    network.resolve_recorded_messages().await;
+    // Of the recorded messages, one executes and one expires.
+    wait_for_executed_messages(workspace, "--offline --archive archive --require-resolved", 1).await;
 }
