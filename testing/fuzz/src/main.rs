@@ -7,6 +7,7 @@
 mod archive;
 mod decoders;
 mod proofs;
+mod snapshots;
 mod transitions;
 
 /// A check of arbitrary bytes, and valid inputs from which mutation starts.
@@ -17,7 +18,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 12] = [
+const TARGETS: [Target; 16] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -27,6 +28,10 @@ const TARGETS: [Target; 12] = [
     transitions::BASE_BLOCKS,
     transitions::GATEWAY_CALLS,
     transitions::CHECKPOINTS,
+    snapshots::MANIFESTS,
+    snapshots::STATE_CHUNKS,
+    snapshots::QUEUE_CHUNKS,
+    snapshots::CODE_PAGES,
     archive::SEGMENTS,
     archive::BASE_FRAMES,
     archive::MANIFESTS_AND_LOCATIONS,

@@ -80,6 +80,15 @@ impl From<InvalidTransaction> for TransactionError {
     }
 }
 
+/// The gas that follows from a transaction's fields. Both are at most its gas limit.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct IntrinsicGas {
+    /// What is spent before the call.
+    pub initial: u64,
+    /// The least that the transaction uses (EIP-7623).
+    pub floor: u64,
+}
+
 /// A transaction that passed every stateless check, with its recovered sender.
 #[derive(Clone, Debug, Eq)]
 #[non_exhaustive]
@@ -100,6 +109,7 @@ pub struct Transaction {
     pub value: U256,
     pub input: alloy_primitives::Bytes,
     pub access_list: AccessList,
+    pub(crate) intrinsic_gas: IntrinsicGas,
     /// Lets other nodes check `sender` faster. Only the node that admitted the transaction has one.
     pub signer_hint: Option<Arc<SignerHint>>,
 }
@@ -129,6 +139,12 @@ impl Transaction {
     }
 
     pub(crate) fn to_environment(&self) -> TxEnv {
+        self.to_environment_with(self.input.clone())
+    }
+
+    /// Like [`Self::to_environment`], with `data` instead of the input.
+    #[inline]
+    pub(crate) fn to_environment_with(&self, data: alloy_primitives::Bytes) -> TxEnv {
         TxEnv {
             tx_type: self.transaction_type,
             caller: self.sender,
@@ -136,7 +152,7 @@ impl Transaction {
             gas_price: self.max_fee_per_gas,
             kind: self.to.into(),
             value: self.value,
-            data: self.input.clone(),
+            data,
             nonce: self.nonce,
             chain_id: Some(self.chain.0),
             access_list: self.access_list.clone(),
@@ -154,6 +170,7 @@ pub struct UnrecoveredTransaction {
     raw: Bytes,
     chain: ChainId,
     envelope: TxEnvelope,
+    intrinsic_gas: IntrinsicGas,
 }
 
 impl UnrecoveredTransaction {
@@ -170,8 +187,8 @@ impl UnrecoveredTransaction {
         if !envelope.is_legacy() && raw[0] != envelope.tx_type() as u8 {
             return Err(TransactionError::Malformed("a typed transaction starts with its type byte".into()));
         }
-        validate_envelope(&envelope, chain)?;
-        Ok(Self { raw, chain, envelope })
+        let intrinsic_gas = validate_envelope(&envelope, chain)?;
+        Ok(Self { raw, chain, envelope, intrinsic_gas })
     }
 
     /// Returns the decoded fields.
@@ -187,20 +204,25 @@ impl UnrecoveredTransaction {
 
     /// Recovers the senders of `transactions` of any chains, and creates their hints.
     pub fn recover_all(transactions: Vec<Self>) -> impl Iterator<Item = Result<Transaction, TransactionError>> {
-        let results = recover_and_create_hints(&Self::list_signatures(&transactions));
-        let hashes = Self::compute_hashes(&transactions);
-        transactions.into_iter().zip(hashes).zip(results).map(|((transaction, hash), result)| {
+        let requests = Self::list_signatures(&transactions);
+        let transactions = Vec::from_iter(Self::convert_without_senders(transactions));
+        transactions.into_iter().zip(recover_and_create_hints(&requests)).map(|(transaction, result)| {
             let (sender, hint) = result.ok_or(TransactionError::InvalidSignature)?;
-            Ok(Transaction { signer_hint: hint.map(Arc::new), ..transaction.into_transaction(sender, hash) })
+            Ok(Transaction { sender, signer_hint: hint.map(Arc::new), ..transaction })
         })
     }
 
     /// Recovers the senders of `transactions`, faster if their untrusted `hints` are right.
-    pub(crate) fn recover_hinted(transactions: Vec<Self>, hints: &[Option<&SignerHint>]) -> Vec<Option<Transaction>> {
-        let senders = recover_with_hints(&Self::list_signatures(&transactions), hints);
-        let hashes = Self::compute_hashes(&transactions);
-        let parts = transactions.into_iter().zip(hashes).zip(senders);
-        parts.map(|((transaction, hash), sender)| Some(transaction.into_transaction(sender?, hash))).collect()
+    pub(crate) fn recover_hinted(
+        transactions: Vec<Self>,
+        hints: &[Option<&SignerHint>],
+    ) -> impl Iterator<Item = Option<Arc<Transaction>>> + use<> {
+        let requests = Self::list_signatures(&transactions);
+        let transactions = Vec::from_iter(Self::convert_without_senders(transactions));
+        let senders = recover_with_hints(&requests, hints);
+        let complete =
+            |(transaction, sender): (_, Option<_>)| Some(Arc::new(Transaction { sender: sender?, ..transaction }));
+        transactions.into_iter().zip(senders).map(complete)
     }
 
     fn list_signatures(transactions: &[Self]) -> Vec<(alloy_primitives::Signature, Hash)> {
@@ -214,8 +236,14 @@ impl UnrecoveredTransaction {
         transactions.iter().map(|Self { envelope, .. }| *envelope.signature()).zip(signing_hashes).collect()
     }
 
-    fn compute_hashes(transactions: &[Self]) -> Vec<Hash> {
-        compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|transaction| &transaction.raw[..])))
+    /// Runs before the recovery, which evicts the encodings from the CPU's cache.
+    fn convert_without_senders(transactions: Vec<Self>) -> impl Iterator<Item = Transaction> {
+        let hashes =
+            compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|transaction| &transaction.raw[..])));
+        transactions
+            .into_iter()
+            .zip(hashes)
+            .map(|(transaction, hash)| transaction.into_transaction(Address::ZERO, hash))
     }
 
     /// Trusts `sender`, which this node must have recovered from the same bytes before.
@@ -225,7 +253,7 @@ impl UnrecoveredTransaction {
     }
 
     fn into_transaction(self, sender: Address, hash: Hash) -> Transaction {
-        let Self { raw, chain, envelope } = self;
+        let Self { raw, chain, envelope, intrinsic_gas } = self;
         Transaction {
             hash,
             input: slice_input(&raw, &envelope).into(),
@@ -240,6 +268,7 @@ impl UnrecoveredTransaction {
             to: envelope.to(),
             value: envelope.value(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
+            intrinsic_gas,
             signer_hint: None,
         }
     }
@@ -280,7 +309,7 @@ fn slice_input(raw: &Bytes, envelope: &TxEnvelope) -> Bytes {
     if input == envelope.input().0 { input } else { envelope.input().0.clone() }
 }
 
-fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), TransactionError> {
+fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<IntrinsicGas, TransactionError> {
     // Blob fees burn the native asset, and an EIP-7702 authorization changes the nonce of another account.
     if envelope.is_eip4844() || envelope.is_eip7702() {
         return Err(TransactionError::UnsupportedType(envelope.tx_type() as u8));
@@ -313,6 +342,6 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<(), Transa
     match envelope.gas_limit() {
         actual if actual < minimum => Err(TransactionError::GasLimitTooLow { minimum, actual }),
         actual if actual > MAX_TRANSACTION_GAS => Err(TransactionError::GasLimitTooHigh { actual }),
-        _ => Ok(()),
+        _ => Ok(IntrinsicGas { initial: gas.initial_total_gas(), floor: gas.floor_gas() }),
     }
 }
