@@ -18,6 +18,10 @@ start_node() {
   "$programs/interlane" node --config "$1" 2>>"$directory/logs/measurement.log" &
   process_ids+=($!)
 }
+check_nodes() {
+  sleep 0.2
+  for process_id in "${process_ids[@]}"; do kill -0 "$process_id"; done
+}
 get_metric() {
   local address
   address=$(sed -n 's/^metrics = "\(.*\)"/\1/p' "$1")
@@ -36,7 +40,7 @@ for config in "$directory"/config/{base,storage}-*.toml; do
   [ ! -f "$config" ] || start_node "$config"
 done
 for config in "$directory"/config/base-*.toml; do
-  until [ "$(get_metric "$config" interlane_node_ready)" = 1 ]; do sleep 0.2; done
+  until [ "$(get_metric "$config" interlane_node_ready)" = 1 ]; do check_nodes; done
 done
 time_audit validators
 
@@ -45,10 +49,11 @@ time_audit validators
 if [ ! -d "$directory/archive" ]; then
   mkdir "$directory/archive"
   config=$directory/config/archiver.toml height=$(get_metric "$directory/config/base-0.toml" interlane_base_finalized_height)
-  sed -e 's/^role = .*/role = "archiver"/' -e '/^\[settings/,$d' "$directory/config/relayer-0.toml" >"$config"
+  sed -e 's/^role = .*/role = "archiver"/' -e 's,data/relayer-0,data/archiver,' \
+    -e '/^\[settings/,$d' "$directory/config/relayer-0.toml" >"$config"
   printf '[settings.archive]\nlocation = "%s"\n' "$directory/archive" >>"$config"
   start_node "$config"
-  until (($(get_metric "$config" interlane_archive_height) >= height)); do sleep 0.2; done
+  until (($(get_metric "$config" interlane_archive_height) >= height)); do check_nodes; done
 fi
 du --summarize --bytes "$directory/archive" "$directory"/data/*-0/batches
 time_audit archive --offline --archive "$directory/archive"

@@ -94,7 +94,10 @@ async fn run_audit(args: &Args, runtime: &Runtime) -> anyhow::Result<()> {
     let network = interlane_launcher::create_endpoint(runtime, &file, None);
     let violation_text = Arc::new(OnceLock::<String>::new());
     if args.follow || !args.archives.is_empty() {
-        logging::initialize_logging(&ProcessSettings::default())?;
+        logging::initialize_logging(&ProcessSettings {
+            log_filter: "error,interlane=info".into(),
+            ..Default::default()
+        })?;
     }
     if let Some(address) = &args.metrics_address {
         let violation_text = violation_text.clone();
@@ -128,6 +131,9 @@ async fn run_audit(args: &Args, runtime: &Runtime) -> anyhow::Result<()> {
                 std::future::pending::<()>().await;
             }
             return Err(violation.into());
+        }
+        Err(AuditError::Source(error)) if error.is_pruned() => {
+            return Err(error).context("the audit needs --archive, or a new start with --from-snapshots");
         }
         Err(error) => return Err(error).context("the audit could not finish"),
     }

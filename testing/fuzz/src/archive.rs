@@ -2,11 +2,12 @@
 
 use std::sync::{Arc, LazyLock};
 
-use interlane_archive::{BaseState, FinalizedBlock, Location, LogPage, Manifest, Segment};
+use interlane_archive::{BaseState, FinalizedBlock, Location, LogPage, Manifest, Segment, verify_origin_index};
 use interlane_follower::{BaseBlock, LightClient};
 use interlane_primitives::*;
 use interlane_settlement::Settlement;
-use interlane_wire::base::ChainUpdate;
+use interlane_settlement::testing::TestNetwork;
+use interlane_wire::base::{ChainUpdate, HistoryProof};
 
 use crate::Target;
 use crate::transitions::NETWORK;
@@ -45,14 +46,18 @@ static SEGMENT: LazyLock<(Segment, Bytes)> = LazyLock::new(|| {
         }
         headers.push(header);
     }
-    headers.drain(1..headers.len() - 1);
     page.batches.insert(batch.compute_hash(), batch);
-    let verifier = CertificateVerifier::for_epoch(network_id, &NETWORK.genesis.registry.get_validator_epoch());
-    let certificate = verifier.sign_certificate(&NETWORK.validators[..3], 1, settlement.head().hash);
     let segment = Segment { start: BaseState::from_genesis(&LIGHT_CLIENT), page };
-    let bytes = segment.encode(FinalityProof { headers, certificate });
+    let bytes = segment.encode(prove_finality(&NETWORK, &headers[0], settlement.header()));
     (segment, bytes)
 });
+
+/// `witness` names `header` as finalized.
+fn prove_finality(network: &TestNetwork, header: &Header, witness: &Header) -> FinalityProof {
+    let verifier = CertificateVerifier::for_epoch(network.id(), &network.genesis.registry.get_validator_epoch());
+    let certificate = verifier.sign_certificate(&network.validators[..3], 1, witness.compute_hash());
+    FinalityProof { headers: vec![header.clone(), witness.clone()], certificate }
+}
 
 fn check_segment(bytes: &[u8]) -> bool {
     let Ok(actual) = Segment::decode(&LIGHT_CLIENT, 1, bytes) else { return false };
@@ -83,6 +88,40 @@ pub const BASE_FRAMES: Target = Target {
         check_segment(&[&codec::encode(&prefix), &base_frame, batch_frames].concat())
     },
     list_seeds: || vec![zstd::decode_all(split_segment().1).unwrap()],
+};
+
+/// Its short windows leave an origin few headers.
+static ORIGIN_NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
+    let mut network = TestNetwork::new(1);
+    (network.genesis.parameters.max_anchor_lag, network.genesis.parameters.proof_window) = (8, 16);
+    network
+});
+static ORIGIN_CLIENT: LazyLock<LightClient> = LazyLock::new(|| LightClient::new(&ORIGIN_NETWORK.genesis).unwrap());
+
+/// The input is the index of an origin before its compression.
+pub const ORIGINS: Target = Target {
+    check: |bytes| {
+        let result = verify_origin_index(&ORIGIN_CLIENT, &[vec![1], zstd::bulk::compress(bytes, 1).unwrap()].concat());
+        result.inspect(|&height| assert_eq!(height, SETTLEMENT_SNAPSHOT_INTERVAL)).is_ok()
+    },
+    list_seeds: || {
+        let mut states = vec![Settlement::from_genesis(&ORIGIN_NETWORK.genesis).unwrap()];
+        while let last = &states[states.len() - 1]
+            && last.header().finalized.height <= SETTLEMENT_SNAPSHOT_INTERVAL
+        {
+            states.push(
+                last.begin_block(last.get_next_interval_ms(), None, &ORIGIN_NETWORK.id()).unwrap().finish().settlement,
+            );
+        }
+        let (older, newer) = states.split_at(SETTLEMENT_SNAPSHOT_INTERVAL as usize + 1);
+        let finality = prove_finality(&ORIGIN_NETWORK, newer[0].header(), newer[newer.len() - 1].header());
+        let history = HistoryProof { finality: finality.clone(), history: newer[0].history().clone() };
+        let Parameters { finality_depth, max_anchor_lag, proof_window, .. } = ORIGIN_NETWORK.genesis.parameters;
+        let header_count = (1 + finality_depth + max_anchor_lag + proof_window) as usize;
+        let headers = Vec::from_iter(older.iter().rev().take(header_count).map(Settlement::header));
+        let snapshots = vec![None::<()>; ORIGIN_NETWORK.genesis.registry.chains.len()];
+        vec![codec::encode(&(finality, older[older.len() - 1].encode_snapshot(), history, headers, snapshots))]
+    },
 };
 
 fn create_manifest() -> Signed<Manifest> {

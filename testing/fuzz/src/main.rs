@@ -18,7 +18,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 16] = [
+const TARGETS: [Target; 17] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -34,6 +34,7 @@ const TARGETS: [Target; 16] = [
     snapshots::CODE_PAGES,
     archive::SEGMENTS,
     archive::BASE_FRAMES,
+    archive::ORIGINS,
     archive::MANIFESTS_AND_LOCATIONS,
 ];
 

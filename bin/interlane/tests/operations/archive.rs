@@ -203,8 +203,8 @@ async fn a_replica_from_the_archive_proves_outcomes_that_every_other_node_has_pr
         // The history is pruned by blocks, so the chains must go on.
         execute_payment(&client, &get_wallet(1), &payment).await;
         let floor_height = base.wait_for_state(0, &ChainFilter::All).await.header.header().get_floor_height();
-        let is_pruned = floor_height > payment_height + 256
-            && base.fetch_state_at(payment_height, &ChainFilter::All).await.is_err();
+        let is_pruned =
+            floor_height > payment_height && base.fetch_state_at(payment_height, &ChainFilter::All).await.is_err();
         is_pruned.then_some(()).ok_or(floor_height)
     })
     .await;

@@ -1,9 +1,10 @@
 //! The node that writes an archive. It keeps its progress in the archive's manifest, and has no data of its own.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_follower::BaseClient;
+use interlane_follower::{BaseClient, VerificationError};
 use interlane_network::Network;
 use interlane_primitives::{Bytes, Genesis, Height};
 use interlane_runtime::{Runtime, SCAN_INTERVAL};
@@ -34,7 +35,7 @@ pub struct Config {
     pub scan_bytes_per_second: std::num::NonZeroU64,
     /// The pause after each pass of that scan.
     pub scan_interval_ms: u64,
-    /// Starts a new archive at snapshots although the validators have every block, because storage nodes have pruned batches.
+    /// Starts a new archive at snapshots, where it would wait for a silent node that may hold what the others have pruned.
     pub skips_genesis: bool,
 }
 
@@ -198,11 +199,18 @@ impl Archiver {
         self.storage.write_object(MANIFEST_NAME, Manifest::encode(&signed).into()).await
     }
 
-    /// Writes the segment that starts at `first_height`, reads it back and verifies it.
-    pub async fn store_segment(&self, first_height: Height, bytes: Bytes) -> Result<(), ArchiveError> {
+    /// Writes the segment with `heights`, reads it back and verifies it.
+    pub async fn store_segment(&self, heights: RangeInclusive<Height>, bytes: Bytes) -> Result<(), ArchiveError> {
         counter!("interlane_archive_written_bytes_total").increment(bytes.len() as u64);
-        self.storage.write_object(&get_segment_name(first_height), bytes).await?;
-        self.own_reader.read_segment(first_height).await.map(drop)
+        let (name, expected) = (get_segment_name(*heights.start()), *heights.end());
+        self.storage.write_object(&name, bytes).await?;
+        // The storage could answer with a valid segment that ends earlier.
+        match self.own_reader.read_segment(*heights.start()).await?.segment.get_last_height() {
+            actual if actual == expected => Ok(()),
+            actual => {
+                Err(self.storage.describe_invalid(&name, VerificationError::WrongHeight { expected, actual }.into()))
+            }
+        }
     }
 
     fn get_lag(&self) -> Duration {

@@ -2,7 +2,7 @@
 
 use interlane_follower::{FeedError, FetchError, VerificationError};
 use interlane_network::NetworkError;
-use interlane_primitives::{ChainIndex, Height, NetworkId};
+use interlane_primitives::{ChainIndex, Hash, Height, NetworkId};
 use interlane_wire::Refusal;
 
 /// Why the validators and storage nodes did not supply a page of the log.
@@ -16,6 +16,8 @@ pub enum SourceError {
     FeedTimeout { height: Height, timeout_s: u64 },
     #[error(transparent)]
     Storage(#[from] interlane_availability::FetchError),
+    #[error("every storage node of its group has pruned batch {0}")]
+    BatchPruned(Hash),
     #[error(transparent)]
     Snapshot(#[from] interlane_snapshot::SnapshotError),
     #[error(
@@ -28,11 +30,12 @@ pub enum SourceError {
 }
 
 impl SourceError {
-    /// Returns whether the validators have deleted the requested blocks.
+    /// Returns whether the nodes have deleted the requested blocks or batches.
     pub fn is_pruned(&self) -> bool {
         matches!(
             self,
-            Self::Feed(FeedError::Pruned { .. })
+            Self::BatchPruned(_)
+                | Self::Feed(FeedError::Pruned { .. })
                 | Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))
         )
     }
@@ -63,7 +66,7 @@ pub enum ArchiveError {
     #[error("{object} belongs to another network: expected {expected}, actual {actual}")]
     WrongNetwork { object: String, expected: NetworkId, actual: NetworkId },
     #[error(
-        "{0}, and the validators have pruned its blocks; restore the object, name another copy in archive.sources, \
+        "{0}, and the network has pruned its blocks; restore the object, name another copy in archive.sources, \
          or set a new archive.location"
     )]
     Irreparable(Box<Self>),

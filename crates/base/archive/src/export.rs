@@ -10,6 +10,7 @@ use crate::archiver::Archiver;
 use crate::reader::StoredSegment;
 use crate::scan::request_repair;
 use crate::segment::{SEGMENT_BYTES, get_segment_name};
+use crate::start::skip_pruned_start;
 use crate::{ArchiveError, BaseState, LogSource, Segment, SourceError};
 
 /// Segments that are compressed, written and read back at once.
@@ -39,12 +40,12 @@ pub(crate) async fn export_segments(archiver: &Arc<Archiver>) -> Result<Infallib
     };
     drop(stored_segments);
     match export_from_network(archiver, state).await {
-        // Only an archive can have the segment, so its error is the cause.
-        Err(ArchiveError::Source(error))
-            if error.is_pruned() && !matches!(copy_error, ArchiveError::Missing { .. }) =>
-        {
-            Err(copy_error)
-        }
+        Err(ArchiveError::Source(error)) if error.is_pruned() => match copy_error {
+            ArchiveError::Missing { .. } if skip_pruned_start(archiver).await? => Err(error.into()),
+            ArchiveError::Missing { .. } => Err(ArchiveError::Irreparable(copy_error.into())),
+            // An archive may have the segment, so its error is the cause.
+            _ => Err(copy_error),
+        },
         result => result,
     }
 }
@@ -54,7 +55,9 @@ pub(crate) async fn adopt_segment(archiver: &Archiver, stored: StoredSegment) ->
     let first_height = stored.segment.start.height() + 1;
     match stored.location_index {
         0 => archiver.storage.sync_object(&get_segment_name(first_height)).await,
-        _ => archiver.store_segment(first_height, stored.parts.concat().into()).await,
+        _ => {
+            archiver.store_segment(first_height..=stored.segment.get_last_height(), stored.parts.concat().into()).await
+        }
     }
 }
 
@@ -86,7 +89,7 @@ pub(crate) async fn write_segment(
 ) -> Result<Header, ArchiveError> {
     let (first_height, last_header) = (segment.start.height() + 1, finality.headers[0].clone());
     let bytes = archiver.runtime().compute(move || segment.encode(finality)).await;
-    archiver.store_segment(first_height, bytes).await?;
+    archiver.store_segment(first_height..=last_header.height, bytes).await?;
     Ok(last_header)
 }
 

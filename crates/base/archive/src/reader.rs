@@ -102,11 +102,15 @@ impl ArchiveReader {
         let find_start = |index: usize| async move {
             let storage = &self.storages[index];
             let stated = allow_damage(self.read_manifest(storage).await.map(|signed| signed.value.start_height))?;
-            if stated == Some(0) || allow_damage(self.read_prefix(index, 1).await.map(|_| 0))?.is_some() {
-                return Ok(Some(0));
+            if stated == Some(0) {
+                return Ok(stated);
             }
+            // An archive with an origin can have segments from before it, which end at pruned history.
             let origin = Origin::read(&self.network, &self.light_client, storage).await;
-            allow_damage(origin.map(|origin| origin.height()))
+            match allow_damage(origin.map(|origin| origin.height()))? {
+                None => allow_damage(self.read_prefix(index, 1).await.map(|_| 0)),
+                height => Ok(height),
+            }
         };
         futures::future::join_all((0..self.storages.len()).map(find_start)).await
     }

@@ -5,15 +5,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt};
+use interlane_availability::FetchError;
 use interlane_follower::{BaseBlock, BaseClient, BaseFeed, FinalizedState, VerificationError};
 use interlane_network::Network;
 use interlane_primitives::{Batch, Block, FinalityProof, Hash, Hashable, Height, NodeId, codec};
 use interlane_wire::base::{ChainFilter, Checkpoint, GetBlocks};
+use interlane_wire::storage::GetBatches;
 
 use crate::{BaseState, FinalizedBlock, LogPage, MAX_SEGMENT_BLOCKS, SourceError, list_batches};
 
 /// How long, beyond a few block times, the base layer may give no answer.
 pub(crate) const FETCH_TIMEOUT: Duration = Duration::from_secs(30);
+const QUERY_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 /// The batches of one request, which goes to a random member of their group.
 const REQUEST_BYTES: u64 = 2 << 20;
@@ -80,7 +83,10 @@ impl LogSource {
             let batches = fetch_batches(&self.network, bases, self.latest.as_ref());
             match futures::try_join!(fetch_bodies(&self.client, bases), batches) {
                 Ok((blocks, batches)) => return Ok(LogPage { blocks, batches: batches.into_iter().collect() }),
-                Err(error) if runtime.now() >= deadline => return Err(error),
+                // Former members may have deleted what the present ones hold.
+                Err(error) if runtime.now() >= deadline || (error.is_pruned() && self.latest.is_some()) => {
+                    return Err(error);
+                }
                 Err(_) => runtime.sleep(RETRY_DELAY).await,
             }
             if let Ok(latest) = self.client.fetch_latest_state(&ChainFilter::Only(Default::default())).await {
@@ -158,8 +164,21 @@ async fn fetch_batches(
     }
     requests.extend(open_requests.into_iter().map(|(members, (digests, _))| (members.to_vec(), digests)));
     let fetch_request = |(members, digests): (Vec<NodeId>, Vec<Hash>)| async move {
-        let batches = interlane_availability::fetch_batches(network, &members, &digests).await?;
+        let batches = match interlane_availability::fetch_batches(network, &members, &digests).await {
+            Err(FetchError::Batch(digest)) if is_batch_pruned(network, &members, digest).await => {
+                return Err(SourceError::BatchPruned(digest));
+            }
+            result => result?,
+        };
         Ok::<_, SourceError>(Vec::from_iter(digests.into_iter().zip(batches)))
     };
     futures::stream::iter(requests).map(fetch_request).buffered(MAX_CONCURRENT_REQUESTS).try_concat().await
+}
+
+/// A member that does not answer may hold the last copy, so all must say that they lack it.
+async fn is_batch_pruned(network: &Network, members: &[NodeId], digest: Hash) -> bool {
+    let request = GetBatches(vec![digest]);
+    let answers =
+        futures::future::join_all(members.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
+    answers.into_iter().all(|answer| answer.is_ok_and(|batches| batches == [None]))
 }

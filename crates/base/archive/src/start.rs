@@ -1,12 +1,13 @@
 //! Where a new archive starts, and its copy of the origin there.
 
 use interlane_primitives::Height;
+use interlane_wire::base::ChainFilter;
 use tracing::info;
 
 use crate::archiver::Archiver;
 use crate::origin::find_network_start;
 use crate::signal::fetch_recorded_claim;
-use crate::{ArchiveError, Origin};
+use crate::{ArchiveError, Origin, SourceError};
 
 /// Starts the archive at the oldest height that it, a source or the network can supply.
 pub(crate) async fn start_archive(archiver: &Archiver) -> Result<(), ArchiveError> {
@@ -21,11 +22,33 @@ pub(crate) async fn start_archive(archiver: &Archiver) -> Result<(), ArchiveErro
         height =
             height.min(find_network_start(&archiver.network, &archiver.client, archiver.config.skips_genesis).await?);
     }
+    set_start(archiver, height).await
+}
+
+/// Moves the start of the archive to the first snapshots, if what it lacks was pruned by an earlier release. Returns whether
+/// it has. Nothing else is pruned before the floor moves.
+pub(crate) async fn skip_pruned_start(archiver: &Archiver) -> Result<bool, ArchiveError> {
+    let latest =
+        archiver.client.fetch_latest_state(&ChainFilter::Only(Default::default())).await.map_err(SourceError::from)?;
+    if latest.header.header().get_floor_height() > 0 {
+        return Ok(false);
+    }
+    let height = find_network_start(&archiver.network, &archiver.client, true).await?;
+    if height <= archiver.get_manifest().last_height {
+        return Ok(false);
+    }
+    set_start(archiver, height).await.map(|()| true)
+}
+
+async fn set_start(archiver: &Archiver, height: Height) -> Result<(), ArchiveError> {
     if height > 0 {
         store_origin(archiver, height).await?;
     }
     info!(height, "started the archive");
-    archiver.update_manifest(|manifest| (manifest.start_height, manifest.last_height) = (height, height)).await
+    let update = archiver.update_manifest(|manifest| {
+        (manifest.start_height, manifest.last_height, manifest.damaged_height) = (height, height, None);
+    });
+    update.await
 }
 
 /// Reads and verifies all of the archive's own origin, which must be at `height`. Returns its size.

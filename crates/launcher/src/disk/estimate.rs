@@ -10,16 +10,16 @@ use crate::topology::{Topology, TopologyNode};
 
 /// For each transaction of the reference mix: a storage node's batches, an archive's, a rollup node's blocks with their
 /// index, and its old state.
-const STORED_BATCH_BYTES: f64 = 180.0;
-const ARCHIVED_BATCH_BYTES: f64 = 157.0;
+const STORED_BATCH_BYTES: f64 = 190.0;
+const ARCHIVED_BATCH_BYTES: f64 = 165.0;
 const ROLLUP_HISTORY_BYTES: f64 = 240.0;
 const PAST_STATE_BYTES: f64 = 45.0;
 /// For each base block on a validator: its header, each signature of its certificate, and each chain that it changes.
 const BLOCK_BYTES: f64 = 1_500.0;
 const SIGNATURE_BYTES: f64 = 150.0;
-const CHAIN_UPDATE_BYTES: f64 = 2_500.0;
+const CHAIN_UPDATE_BYTES: f64 = 2_000.0;
 /// The part of those bytes that an archive needs, without the signatures.
-const ARCHIVED_BASE_RATIO: f64 = 0.25;
+const ARCHIVED_BASE_RATIO: f64 = 0.3;
 /// The floor moves in steps of an eighth of the retention.
 const FLOOR_STEP_FACTOR: f64 = 1.125;
 /// Pruning stops while an archive is down, and the disks must outlast that.

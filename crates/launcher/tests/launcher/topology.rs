@@ -314,7 +314,7 @@ fn only_the_archive_of_the_example_grows_without_end() {
         assert_eq!((estimate.yearly_bytes > 0.0, estimate.steady_bytes > 0.0), (*role == archiver, *role != archiver));
     }
     // A storage node has every batch for 7 days, an eighth of that, and 3 days without an archive.
-    assert_eq!(estimates[&interlane_rpc_types::Role::Storage].to_string(), "5.1 TB");
+    assert_eq!(estimates[&interlane_rpc_types::Role::Storage].to_string(), "5.4 TB");
     topology.history.retention_ms = None;
     assert!(
         interlane_launcher::estimate_disks(&topology, 1.0)

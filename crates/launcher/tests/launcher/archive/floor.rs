@@ -130,7 +130,7 @@ fn an_archive_with_a_pruned_gap_stops_the_floor_until_a_new_one_starts_there() {
         cluster.run_payments(14).await;
         cluster.wait_for_floor(STEP).await;
         cluster.store.remove_object(&get_segment_path(1)).await;
-        cluster.wait_for_archiver_error("the validators have pruned its blocks").await;
+        cluster.wait_for_archiver_error("the network has pruned its blocks").await;
         let (floor_height, earlier_count) = (cluster.get_floor_height(), cluster.payment_count);
         cluster.run_payments(4).await;
         cluster.assert_floor_waits(floor_height).await;
