@@ -10,6 +10,7 @@ mod error;
 mod feed;
 mod history;
 mod newest_finalization;
+mod source_selection;
 mod update_queue;
 mod watch;
 
