@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use interlane_availability::certify_batches;
 use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
 use interlane_follower::{BaseClient, ViewWatch};
@@ -56,7 +56,8 @@ fn start_network(genesis: &Genesis, key: &NodeKey, directory: PathBuf) -> Result
 }
 
 impl Base {
-    pub async fn start(directory: &Path) -> Result<Self> {
+    /// Starts the network in `directory`, which it creates if `is_new`.
+    pub async fn start(directory: &Path, is_new: bool) -> Result<Self> {
         let (mut keys, wallet) =
             (TestNetwork::new(1), Wallet::from_private_key(Hash::repeat_byte(1)).expect("the key is valid"));
         let mut allocation = Allocation::default();
@@ -80,6 +81,14 @@ impl Base {
         registry.rules.history =
             HistoryPolicy { retention_ms: Some(RETENTION_MS), snapshot_interval_ms: 1, ..Default::default() };
 
+        let genesis_path = directory.join("genesis");
+        if is_new {
+            ensure!(!genesis_path.exists(), "{} already has a network", directory.display());
+            std::fs::create_dir_all(directory)?;
+            std::fs::write(&genesis_path, codec::encode(&keys.genesis))?;
+        }
+        keys.genesis =
+            codec::decode(&std::fs::read(genesis_path).context("the step `grow` has not run in this directory")?)?;
         let (genesis, retention_ms) = (Arc::new(keys.genesis.clone()), Some(RETENTION_MS));
         for (index, key) in keys.validators.iter().enumerate() {
             let network = start_network(&genesis, key, directory.join(format!("base-{index}")))?;
@@ -95,7 +104,8 @@ impl Base {
         let sequencer = Network::from_genesis(&Runtime::without_storage(), &genesis, Some(keys.sequencers[0].clone()));
         let client = BaseClient::new(&sequencer, &genesis)?;
         let view = client.watch_latest(ChainFilter::All).await;
-        view.wait_until(|view| view.finalized().header.height >= 20).await;
+        let height = view.get_view().head().header.height + 20;
+        view.wait_until(|view| view.finalized().header.height >= height).await;
         Ok(Self {
             keys,
             allocation,
@@ -128,8 +138,8 @@ impl Base {
         Ok(interlane_rollup::start(&network, BaseClient::new(&network, &self.keys.genesis)?, config)?)
     }
 
-    fn get_input_cursor(&self) -> InputCursor {
-        self.view.get_view().get_record(INDEX).expect("the view has all chains").input
+    pub fn get_record(&self) -> ChainRecord {
+        *self.view.get_view().get_record(INDEX).expect("the view has all chains")
     }
 
     async fn upload_batches(&self, batches: Vec<Batch>) -> Result<AvailabilityCertificate> {
@@ -173,23 +183,24 @@ impl Base {
 
     /// Orders blocks without a valid item, and returns their inputs.
     pub async fn order_empty_blocks(&mut self, count: u64) -> Result<Vec<BlockInput>> {
-        let first_number = self.get_input_cursor().number;
+        let first_number = self.get_record().input.number;
         let batches =
             Vec::from_iter((first_number..first_number + count).map(|number| Batch(codec::encode(&number).into())));
         self.prunable_digest = batches[batches.len() - 1].compute_hash();
         self.order_batches(batches).await?;
         self.prunable_height = self.view.get_view().finalized().header.height;
         let (mut reader, mut inputs) =
-            (self.client.open_inputs(INDEX, first_number, self.get_input_cursor()).await?, Vec::new());
+            (self.client.open_inputs(INDEX, first_number, self.get_record().input).await?, Vec::new());
         while inputs.len() < count as usize {
             inputs.extend(reader.next_page().await?);
         }
         Ok(inputs)
     }
 
-    pub async fn order_payment(&self) -> Result<()> {
+    pub async fn order_payment(&self, nonce: u64) -> Result<()> {
         let payment = UnsignedTransaction {
             chain: CHAIN,
+            nonce,
             gas_limit: 200_000,
             to: Some(RECIPIENT),
             value: U256::ONE,

@@ -14,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use anyhow::ensure;
-use clap::Parser;
+use clap::{Parser, ValueEnum};
 use interlane_execution::derive_storage_key;
 use interlane_network::Direction;
 use interlane_primitives::{Address, Hash};
@@ -28,9 +28,18 @@ use self::synthetic::{INDEX, SyntheticNode};
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
+#[derive(Clone, Copy, PartialEq, ValueEnum)]
+enum Step {
+    /// Creates a network, and changes the keys. After each snapshot it waits until the nodes have pruned.
+    Grow,
+    /// Restarts that network, and times an empty verifier. It can be repeated.
+    Rebuild,
+}
+
 #[derive(Parser)]
 struct Arguments {
-    /// The parent of the nodes' temporary directories. They take up to 200 bytes for each key.
+    step: Step,
+    /// Holds the nodes' directories, which take up to 200 bytes for each key. Delete it afterwards.
     #[arg(long)]
     directory: PathBuf,
     #[arg(long, default_value_t = 120_000_000)]
@@ -68,10 +77,19 @@ fn measure_directory(path: &Path) -> u64 {
 
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
-    let Arguments { directory, key_count, snapshot_count, memory_bytes, .. } = Arguments::parse();
+    let arguments = Arguments::parse();
     tracing_subscriber::fmt().with_env_filter(tracing_subscriber::EnvFilter::from_default_env()).init();
-    let directory = tempfile::tempdir_in(directory)?;
-    let mut base = Base::start(directory.path()).await?;
+    let base = Base::start(&arguments.directory, arguments.step == Step::Grow).await?;
+    match arguments.step {
+        Step::Grow => grow_state(base, arguments).await?,
+        Step::Rebuild => rebuild_verifier(base, arguments).await?,
+    }
+    // The services have no shutdown.
+    std::process::exit(0)
+}
+
+async fn grow_state(mut base: Base, arguments: Arguments) -> anyhow::Result<()> {
+    let Arguments { directory, key_count, snapshot_count, memory_bytes, .. } = arguments;
     let source_network = base.start_network(&base.keys.verifiers[0].clone(), "source")?;
     let source =
         SyntheticNode::start(&source_network, &base.keys.genesis.registry, base.allocation.clone(), memory_bytes);
@@ -122,28 +140,39 @@ async fn main() -> anyhow::Result<()> {
         let total_count = round_count * (round + 1).min(snapshot_count) * BLOCK_COUNT;
         let sent_per_key = sent_bytes.swap(0, Relaxed) as f64 / changed_count as f64;
         let stored_per_key =
-            measure_directory(&directory.path().join("base-0/certified-snapshots")) as f64 / total_count as f64;
+            measure_directory(&directory.join("base-0/certified-snapshots")) as f64 / total_count as f64;
         println!(
             "| {total_count} | {changed_count} | {export_seconds:.2} | {certified_seconds:.1} | {sent_per_key:.2} | {stored_per_key:.1} | {floor_height} | {first_height} |"
         );
     }
+    // No later step reads it.
+    Ok(std::fs::remove_dir_all(directory.join("source"))?)
+}
 
-    let (expected, started_at) = (source.store.read_state()?.state.compute_report(), Instant::now());
+async fn rebuild_verifier(
+    base: Base,
+    Arguments { directory, snapshot_count, memory_bytes, .. }: Arguments,
+) -> anyhow::Result<()> {
+    if directory.join("verifier").exists() {
+        std::fs::remove_dir_all(directory.join("verifier"))?;
+    }
+    let started_at = Instant::now();
     let verifier = base.start_verifier(memory_bytes)?;
     wait_until(Duration::from_secs(1_200), || verifier.check_ready().is_ok()).await?;
-    let ready_seconds = started_at.elapsed().as_secs_f64();
-    let chain = verifier.get_chain(CHAIN).expect("the verifier is ready");
-    ensure!(chain.get_finalized_state()?.compute_report() == expected, "the verifier has another state");
-    base.order_payment().await?;
-    let is_paid = || chain.get_finalized_state().is_ok_and(|state| state.get_account(RECIPIENT).balance == 1);
+    let (ready_seconds, chain) =
+        (started_at.elapsed().as_secs_f64(), verifier.get_chain(CHAIN).expect("the verifier is ready"));
+    let (state, (key, value)) = (chain.get_finalized_state()?, create_entry(7, 0, snapshot_count));
+    ensure!(state.compute_report().commitment == base.get_record().commitment, "the verifier has another state");
+    ensure!(state.get_value(&key) == value, "the verifier has a wrong value");
+    // It is the only running verifier, so the commitment needs it.
+    let payment_count = state.get_account(RECIPIENT).balance;
+    base.order_payment(payment_count as u64).await?;
+    let is_paid =
+        || chain.get_finalized_state().is_ok_and(|state| state.get_account(RECIPIENT).balance > payment_count);
     wait_until(Duration::from_secs(60), is_paid).await?;
-    let (key, value) = create_entry(7, 0, snapshot_count);
-    ensure!(chain.get_finalized_state()?.get_value(&key) == value, "the verifier has a wrong value");
     let (paid_seconds, memory_mib) = (started_at.elapsed().as_secs_f64(), verifier.count_state_memory_bytes() >> 20);
     println!(
-        "An empty verifier was ready in {ready_seconds:.1} s, and committed a payment after {paid_seconds:.1} s. Its states took {memory_mib} MiB."
+        "Ready in {ready_seconds:.1} s, with {memory_mib} MiB of states. It committed a payment after {paid_seconds:.1} s."
     );
-    drop(directory);
-    // The services have no shutdown, and their files are gone.
-    std::process::exit(0)
+    Ok(())
 }

@@ -79,10 +79,10 @@ impl SnapshotStore {
             runtime.sleep(MANIFEST_GRACE_PERIOD).await;
         }
         let held = snapshots.select_snapshots(|id| id.block_number == commitment.block_number).into_iter();
-        let plans =
-            held.map(|(snapshot, _)| snapshot.manifest.clone()).chain(offers.iter().map(|(_, plan)| plan.clone()));
         // A plan with too large chunks fails at once, but one with tiny chunks would only be slow.
-        let plans = plans.sorted_by_key(|plan| plan.manifest().state_chunks.len());
+        let offered = offers.iter().map(|(_, plan)| plan.clone());
+        let offered = offered.sorted_by_key(|plan| plan.manifest().state_chunks.len());
+        let plans = held.map(|(snapshot, _)| snapshot.manifest.clone()).chain(offered);
         let plans =
             Vec::from_iter(plans.dedup_by(|left, right| left.manifest().state_chunks == right.manifest().state_chunks));
         let Some(first_plan) = plans.first() else {
