@@ -164,6 +164,27 @@ fn a_peer_that_withholds_its_snapshot_does_not_hold_up_a_rebuild() {
 }
 
 #[test]
+fn a_peer_that_sends_a_snapshot_slowly_does_not_hold_up_a_rebuild() {
+    run_snapshot_cluster(async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
+        cluster.wait_for_certificate(OPERATOR).await;
+        for host in VALIDATORS {
+            cluster.networks[host].intercept_requests::<GetManifest>(Direction::Outgoing, |_, _| None);
+        }
+        cluster.deploy_storage_contracts(5..105).await;
+        cluster.sleep_ms(2_000).await;
+        ROLLUP_HOSTS[..3].iter().for_each(|host| cluster.simulation.wipe_disk(host));
+        // Its 1.8 MB then take 90 s, and no request times out.
+        cluster.simulation.set_bandwidth(FAULTY_HOST, Some(160_000));
+        cluster.start_host(OPERATOR).await;
+        cluster.assert_first_balance(OPERATOR, 5).await;
+        let faulty = cluster.get_node_id(FAULTY_HOST);
+        assert!(cluster.networks[OPERATOR].get_chunk_count::<GetSnapshotPart>(faulty) > 0, "it was not a source");
+        assert!(cluster.get_history(OPERATOR).get_import_count() > 0);
+    });
+}
+
+#[test]
 fn a_peer_that_sends_oversized_parts_is_left_for_another() {
     rebuild_beside_faulty_source(|cluster| {
         let extend = |_, part: Bytes| Some([&part[..], &[0; 1 << 20]].concat().into());

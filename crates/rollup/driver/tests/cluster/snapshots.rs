@@ -34,7 +34,8 @@ impl Cluster {
         panic!("block {number} got no certificate within {TIMEOUT:?}");
     }
 
-    async fn deploy_storage_contracts(&self, nonces: std::ops::Range<u64>) {
+    /// Each adds 512 keys to [`SOURCE`].
+    pub async fn deploy_storage_contracts(&self, nonces: std::ops::Range<u64>) {
         for nonce in nonces {
             let (gas_limit, input) = (12_000_000, FILL_STORAGE.to_vec().into());
             let call = UnsignedTransaction { chain: SOURCE, nonce, gas_limit, to: None, input, ..Default::default() };
