@@ -47,6 +47,22 @@ Blocks now come from one untrusted peer, so a record's claimed size is bounded b
 - The ranges of entries below a gap stayed, although the design review listed them for deletion. A replay builds such a range, and they are all that the only node without retention has after a long outage (LOSS-24).
 - A reader of the old snapshots stayed, for networks whose floor has not moved yet. Converting them on the storage nodes was rejected, because they are differences from the genesis allocation, which those nodes lack.
 
+## Measurements
+
+On 12 cores of a shared machine, without link-time optimization. `growing-state.toml` ran for 35 s at 19,800 tx/s, which left about 690,000 transactions on three rollups. The network was then idle, with
+`rollup.max_replay_ms = 100`. The times are from the nodes' logs. 639ee01 was not timed; its replay's pause alone limits it to 5,000 a second.
+
+| Rebuild | Snapshots loaded after | History restored in | Transactions a second |
+|---|---|---|---|
+| One verifier, by a copy; three runs | 1.0, 0.5 and 0.4 s | 2.7, 2.1 and 2.4 s | 255,000 to 330,000 |
+| Every rollup node, by a replay from the genesis; one run | 0.4 s | 11.2 s, after the pause of 2 s | 62,000 |
+
+A week of the reference load therefore takes about 18 hours to copy, and 3.4 days to replay, by extrapolation. The replay is twice as fast as the floor on an idle node. It was not measured under load, where the floor could overtake it;
+it then starts again at the new origin.
+
+The black-box check passed each of the six orders of rebuilds once, with a floor, a frozen rollup and two lying sources. The recorded pruned network of 639ee01 showed one fault of the first version in its logs, although its
+tests passed: a validator's "not found" for pruned inputs counted as a temporary error, so a finished replay was repeated for ever.
+
 ## Costs
 
 - Below the floor, history survives only on nodes with a longer retention and in the archive. A rolling rebuild keeps it only if the operator waits for `interlane_rollup_backfill_pending`.
