@@ -37,6 +37,8 @@ On 12 reserved cores of a shared machine, without LTO, with 1 million wallets, a
 
 The rows come from two different runs of `lanvale.toml`, so they do not give a ratio. `scripts/measure-audit.sh` repeats them.
 The goal of 400,000 tx/s was missed. One thread executes each rollup, and the reference load has one hot rollup.
+The last row takes 38 µs of CPU time a transaction, and keeps only 6.5 of the 12 cores busy. Its profile is flat: no function exceeds 6%.
+So the goal needs both 15 busy cores and a shorter serial path.
 
 ## What went wrong
 
