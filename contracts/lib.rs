@@ -2,10 +2,12 @@
 
 use alloy_primitives::{Bytes, hex};
 
-/// The deployed bytecode of `emulators/GatewayEmulator.sol`, as one line of hexadecimal digits.
-pub const GATEWAY_EMULATOR_HEX: &str = include_str!("artifacts/GatewayEmulator.hex");
-/// Likewise, of `emulators/TokenEmulator.sol`.
-pub const TOKEN_EMULATOR_HEX: &str = include_str!("artifacts/TokenEmulator.hex");
+/// The deployed bytecode of `emulators/GatewayEmulator.sol` and `TokenEmulator.sol`, each as one line of hexadecimal digits.
+pub const EMULATORS_HEX: [&str; 2] =
+    [include_str!("artifacts/GatewayEmulator.hex"), include_str!("artifacts/TokenEmulator.hex")];
+/// Likewise, as rules version 3 released them.
+pub const VERSION_3_EMULATORS_HEX: [&str; 2] =
+    [include_str!("released/GatewayEmulatorV3.hex"), include_str!("released/TokenEmulatorV3.hex")];
 
 /// The compiler's output for one contract.
 #[derive(Clone, Copy, Debug)]

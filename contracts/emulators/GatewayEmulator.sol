@@ -11,6 +11,7 @@ contract GatewayEmulator is Emulator, IGateway {
     // A payload in call data would take a stack slot too many.
     // solhint-disable gas-calldata-parameters
     uint256 private constant QUEUE_GAS = 12_000;
+    uint256 private constant REFERENCE_GAS = 24_000;
     uint256 private constant DEFAULT_MESSAGE_GAS = 500_000;
     bytes4 private constant DELIVER_BEFORE = bytes4(keccak256("deliverBefore(uint256)"));
     bytes4 private constant MIN_GAS_LIMIT = bytes4(keccak256("minGasLimit(uint256)"));
@@ -36,6 +37,25 @@ contract GatewayEmulator is Emulator, IGateway {
     ) external payable returns (bytes32) {
         uint256 callbackGas = callbackGasLimit > 0 ? callbackGasLimit + readSlot(REGISTRY_SLOT) : 0;
         return chargeSend(asset, amount, computeFeeGas(destination, gasLimit, payload.length) + callbackGas);
+    }
+
+    function sendWithReference(
+        uint64 destination,
+        address,
+        address asset,
+        uint256 amount,
+        uint64,
+        uint64 gasLimit,
+        bytes memory payload,
+        uint64 callbackGasLimit,
+        bytes32 referenceId,
+        uint64 expiryMs
+    ) external payable returns (bytes32) {
+        uint256 sendGas = useReference(referenceId, expiryMs);
+        if (callbackGasLimit > 0) sendGas += callbackGasLimit + readSlot(REGISTRY_SLOT);
+        if (destination == block.chainid) sendGas += readSlot(REGISTRY_SLOT);
+        else sendGas += computeFeeGas(destination, gasLimit, payload.length);
+        return chargeSend(asset, amount, sendGas);
     }
 
     function sendMessage(bytes calldata recipient, bytes calldata payload, bytes[] calldata attributes)
@@ -78,8 +98,20 @@ contract GatewayEmulator is Emulator, IGateway {
         revert NoCurrentMessage();
     }
 
+    function getReferenceExpiry(address sender, bytes32 referenceId) public view returns (uint64) {
+        return uint64(readSlot(deriveReferenceSlot(sender, referenceId)) >> 192);
+    }
+
     function supportsAttribute(bytes4 selector) public pure returns (bool) {
         return selector == DELIVER_BEFORE || selector == MIN_GAS_LIMIT || selector == CALLBACK_GAS_LIMIT;
+    }
+
+    /// Returns the gas of the use.
+    function useReference(bytes32 referenceId, uint64 expiryMs) private returns (uint256) {
+        uint64 storedExpiryMs = getReferenceExpiry(msg.sender, referenceId);
+        if (storedExpiryMs > 0) revert ReferenceUsed(referenceId, storedExpiryMs);
+        writeSlot(deriveReferenceSlot(msg.sender, referenceId), uint256(expiryMs) << 192);
+        return REFERENCE_GAS + readSlot(REGISTRY_SLOT);
     }
 
     function chargeSend(address asset, uint256 amount, uint256 sendGas)
@@ -99,6 +131,10 @@ contract GatewayEmulator is Emulator, IGateway {
         if (price == 0) revert UnknownChain(destination);
         if (destination == block.chainid) revert SendToOwnChain(destination);
         return (21_000 + gasLimit + 16 * payloadSize) * price / readSlot(REGISTRY_SLOT + block.chainid);
+    }
+
+    function deriveReferenceSlot(address sender, bytes32 referenceId) private pure returns (uint256) {
+        return (1 << 192) | uint192(uint256(keccak256(abi.encodePacked(sender, referenceId))));
     }
 
     function decodeChainId(bytes calldata recipient) private pure returns (uint64) {

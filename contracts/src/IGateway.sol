@@ -17,6 +17,36 @@ interface IGateway {
     event MessageRefunded(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
     /// @notice On the source: the sender of a reverted message has its value back.
     event ValueReturned(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
+    /// @notice On the source: a send has used a reference. Within one chain, `messageId` is zero here and below.
+    event PaymentSent(
+        bytes32 indexed messageId,
+        address indexed sender,
+        bytes32 indexed referenceId,
+        uint64 destination,
+        address recipient,
+        address asset,
+        uint256 amount
+    );
+    /// @notice On the destination: the recipient of a payment or call has its value. Zero means no reference.
+    event PaymentDelivered(
+        bytes32 indexed messageId,
+        address indexed recipient,
+        bytes32 indexed referenceId,
+        uint64 source,
+        address sender,
+        address asset,
+        uint256 amount
+    );
+    /// @notice On the source: the sender of an expired or reverted message has its value back.
+    event PaymentReturned(
+        bytes32 indexed messageId,
+        address indexed sender,
+        bytes32 indexed referenceId,
+        uint64 destination,
+        address recipient,
+        address asset,
+        uint256 amount
+    );
     /// @notice On the source: `resend` queued `newMessageId`.
     event MessageResent(bytes32 indexed messageId, bytes32 indexed newMessageId);
     /// @notice ERC-7786. Only `sendMessage` emits it.
@@ -45,6 +75,10 @@ interface IGateway {
     error UnsupportedAttribute(bytes4 selector);
     error InvalidAttribute(bytes attribute);
     error NotResendable(bytes32 messageId);
+    error ZeroReference();
+    error ReferenceUsed(bytes32 referenceId, uint64 expiryMs);
+    error ReferenceExpired(uint64 expiryMs, uint64 timestampMs);
+    error ReferenceExpiryTooLate(uint64 expiryMs, uint64 maximumMs);
     error NoCurrentMessage();
     error RecipientHasNoCode(address recipient);
     error UnexpectedReturnValue();
@@ -82,6 +116,26 @@ interface IGateway {
         bytes calldata payload,
         uint64 callbackGasLimit
     ) external payable returns (bytes32 messageId);
+
+    /// @notice Like `sendWithCallback`, unless the caller has used `referenceId` on this chain, even for a send that
+    /// came back. A plain payment may name this chain as its destination: it is then paid at once, and has the id zero.
+    /// @param expiryMs Unix time in milliseconds from which this call is refused, at most 30 days ahead. The gateway
+    /// remembers the reference at least until then.
+    function sendWithReference(
+        uint64 destination,
+        address recipient,
+        address asset,
+        uint256 amount,
+        uint64 deadlineMs,
+        uint64 gasLimit,
+        bytes calldata payload,
+        uint64 callbackGasLimit,
+        bytes32 referenceId,
+        uint64 expiryMs
+    ) external payable returns (bytes32 messageId);
+
+    /// @notice Returns the expiry with which `sender` has used `referenceId`, or 0 if it is unused or forgotten.
+    function getReferenceExpiry(address sender, bytes32 referenceId) external view returns (uint64 expiryMs);
 
     /// @notice ERC-7786. Without attributes the message has no deadline and 500,000 gas.
     /// @param recipient An ERC-7930 address.

@@ -160,8 +160,9 @@ const messageFields = struct({
 const messageTerms = struct({ fee: u128, releaseIndex: u64 });
 // In a message and in a return, the byte of `isResendable` flags the terms that rules version 2 adds.
 const messageWithTerms = defineExtended(messageFields, 106, "terms", messageTerms);
-// Its next bit flags the last of the terms, which rules version 3 adds.
-export const messageCoder = defineExtended(messageWithTerms, 106, "feeChangeCount", u32, 0x40);
+// Its next two bits flag the terms that rules versions 3 and 4 add.
+const messageWithCount = defineExtended(messageWithTerms, 106, "feeChangeCount", u32, 0x40);
+export const messageCoder = defineExtended(messageWithCount, 106, "reference", hash, 0x20);
 const returnFields = struct({
   messageId: hash,
   nonce: u64,
@@ -270,7 +271,8 @@ export function computeMessageLeaf(networkId: Hash, message: Message): Hash {
   const id = computeMessageId(networkId, message);
   if (!message.terms) return id;
   const count = message.feeChangeCount === undefined ? [] : [u32.encode(message.feeChangeCount)];
-  return hashInDomain("message-entry", hexToBytes(id), messageTerms.encode(message.terms), ...count);
+  const reference = message.reference === undefined ? [] : [hash.encode(message.reference)];
+  return hashInDomain("message-entry", hexToBytes(id), messageTerms.encode(message.terms), ...count, ...reference);
 }
 
 export function computeReturnLeaf(networkId: Hash, entry: Return): Hash {

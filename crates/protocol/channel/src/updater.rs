@@ -15,8 +15,14 @@ use crate::{Channel, Channels, DeliveryError, SendError, VerifiedDelivery};
 /// Checks that a destination could execute `message`. The caller checks that the destination and the asset exist.
 pub fn validate_message(message: &Message, timestamp_ms: u64) -> Result<(), SendError> {
     if message.destination == message.source {
-        Err(SendError::OwnChain { chain: message.source })
-    } else if is_expired(message, timestamp_ms) {
+        return Err(SendError::OwnChain { chain: message.source });
+    }
+    validate_content(message, timestamp_ms)
+}
+
+/// Like [`validate_message`], whatever the chains are.
+pub fn validate_content(message: &Message, timestamp_ms: u64) -> Result<(), SendError> {
+    if is_expired(message, timestamp_ms) {
         Err(SendError::PastDeadline { deadline_ms: message.deadline_ms, timestamp_ms })
     } else if message.payload.len() > MAX_PAYLOAD_BYTES {
         Err(SendError::PayloadTooLarge { maximum: MAX_PAYLOAD_BYTES, actual: message.payload.len() })

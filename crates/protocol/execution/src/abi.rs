@@ -1,11 +1,11 @@
 //! The Solidity interfaces of the gateway and the assets. Those in `contracts/src` are generated from there.
 
-use alloy_primitives::{Address, Bytes};
+use alloy_primitives::{Address, Bytes, U256};
 use alloy_sol_types::{SolInterface, sol};
 pub use interlane_contracts::{IGateway, IReturnCallback};
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
-use interlane_primitives::{AssetIndex, ChainId};
+use interlane_primitives::{AssetIndex, ChainId, Message, MessageId};
 
 /// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
 pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
@@ -54,6 +54,19 @@ sol! {
 /// Returns whether `address` is that of a token which is, or could later be, registered.
 pub(crate) fn is_asset_address(address: Address) -> bool {
     !address.is_zero() && derive_asset_address(AssetIndex(u16::from_be_bytes([address[18], address[19]]))) == address
+}
+
+/// Returns the event of the payment of `message`, which has `id` and the asset at the address `asset`.
+pub(crate) fn describe_delivery(id: MessageId, message: &Message, asset: Address) -> IGateway::PaymentDelivered {
+    IGateway::PaymentDelivered {
+        messageId: id,
+        recipient: message.recipient,
+        referenceId: message.get_reference(),
+        source: message.source.0,
+        sender: message.sender,
+        asset,
+        amount: U256::from(message.amount),
+    }
 }
 
 /// Returns the canonical ERC-7930 form of `address` on `chain`.

@@ -10,7 +10,7 @@ use interlane_primitives::{
 };
 
 use crate::abi::IRecipient::receiveMessageCall;
-use crate::abi::{IERC20, IGateway, IReturnCallback, encode_interoperable_address};
+use crate::abi::{IERC20, IGateway, IReturnCallback, describe_delivery, encode_interoperable_address};
 use crate::evm::{CallOutcome, GasCosts, Machine, encode_log};
 use crate::executor::BlockExecutor;
 use crate::incoming_fee::IncomingFee;
@@ -109,6 +109,9 @@ impl BlockExecutor<'_> {
         if outcome.is_success {
             self.machine.gateway().flows.record_flow(Flow::Received, message.asset, amount, message.terms.is_none());
             prepend_credit_log(&mut outcome, asset, recipient, amount);
+            if self.machine.gateway().registry.rules_version.has(Feature::PaymentLogs) {
+                outcome.logs.push(encode_log(GATEWAY_ADDRESS, &describe_delivery(id, message, asset)));
+            }
         }
         Ok(outcome)
     }
@@ -235,6 +238,20 @@ impl BlockExecutor<'_> {
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;
         prepend_credit_log(&mut outcome, asset, sender, amount);
+        if self.machine.gateway().registry.rules_version.has(Feature::PaymentLogs) {
+            // A return of rules version 1 does not name the recipient.
+            let message = entry.terms.as_ref().map(|terms| &terms.message);
+            let event = IGateway::PaymentReturned {
+                messageId: message_id,
+                sender,
+                referenceId: message.map_or(Hash::ZERO, Message::get_reference),
+                destination: destination.0,
+                recipient: message.map_or(Address::ZERO, |message| message.recipient),
+                asset,
+                amount: U256::from(amount),
+            };
+            outcome.logs.push(encode_log(GATEWAY_ADDRESS, &event));
+        }
         outcome.logs.push(if expired {
             let event = IGateway::MessageRefunded { messageId: message_id, destination: destination.0, nonce };
             encode_log(GATEWAY_ADDRESS, &event)

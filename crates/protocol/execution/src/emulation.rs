@@ -7,7 +7,7 @@ use std::sync::LazyLock;
 
 use alloy_primitives::{U256, hex};
 use alloy_sol_types::SolValue;
-use interlane_contracts::{GATEWAY_EMULATOR_HEX, TOKEN_EMULATOR_HEX};
+use interlane_contracts::{EMULATORS_HEX, VERSION_3_EMULATORS_HEX};
 use interlane_primitives::{Address, AssetIndex, ChainId, Feature, GATEWAY_ADDRESS, Hash, Registry, RulesVersion};
 use revm::state::Bytecode;
 
@@ -20,18 +20,16 @@ const REGISTRY_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
 
 /// Returns the code hash and the code of the precompile at `address`.
 pub(crate) fn get_precompile_code(address: Address, version: RulesVersion) -> &'static (Hash, Bytecode) {
-    static CODES: LazyLock<[(Hash, Bytecode); 3]> = LazyLock::new(|| {
-        ["fe", GATEWAY_EMULATOR_HEX, TOKEN_EMULATOR_HEX].map(|text| {
+    static CODES: LazyLock<[[(Hash, Bytecode); 2]; 3]> = LazyLock::new(|| {
+        let decode_code = |text: &str| {
             let code = Bytecode::new_legacy(hex::decode(text.trim()).expect("build.js writes hexadecimal").into());
             (code.hash_slow(), code)
-        })
+        };
+        [["fe"; 2], VERSION_3_EMULATORS_HEX, EMULATORS_HEX].map(|texts| texts.map(decode_code))
     });
-    let [invalid_instruction, gateway, token] = &*CODES;
-    match address {
-        _ if !version.has(Feature::PrecompileEmulation) => invalid_instruction,
-        GATEWAY_ADDRESS => gateway,
-        _ => token,
-    }
+    let changes = [Feature::PrecompileEmulation, Feature::PaymentReferences];
+    let [gateway, token] = &CODES[changes.into_iter().filter(|&feature| version.has(feature)).count()];
+    if address == GATEWAY_ADDRESS { gateway } else { token }
 }
 
 impl ChainState {

@@ -32,6 +32,10 @@ pub const PRECOMPILE_BYTE_GAS: u64 = 8;
 pub const TOKEN_WRITE_GAS: u64 = 12_000;
 /// The source's own work for a send.
 pub const QUEUE_GAS: u64 = 12_000;
+/// The use of a reference, apart from its new key: three writes to existing slots, two deletions and a log.
+pub const REFERENCE_GAS: u64 = 24_000;
+/// How far the expiry of a reference may be ahead of the block's time: 30 days.
+pub const MAX_REFERENCE_LIFETIME_MS: u64 = 30 * 86_400_000;
 /// A block that declares at most this skips no item for [`MAX_BLOCK_RELEASES`], because no release costs less than a send.
 pub const RELEASE_CAP_GAS: u64 = MAX_BLOCK_RELEASES * (PRECOMPILE_CALL_GAS + QUEUE_GAS);
 const _: () = assert!(DELIVERY_ENTRY_GAS >= PRECOMPILE_CALL_GAS + QUEUE_GAS);

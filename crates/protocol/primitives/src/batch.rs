@@ -29,7 +29,10 @@ impl Item {
     /// Returns the oldest rules that can decode the item.
     pub fn get_rules_version(&self) -> crate::RulesVersion {
         match self {
-            Self::Delivery(delivery) if delivery.entries.has_fee_change_count() => {
+            Self::Delivery(delivery) if delivery.entries.has_message(|message| !message.get_reference().is_zero()) => {
+                crate::Feature::PaymentReferences.get_version()
+            }
+            Self::Delivery(delivery) if delivery.entries.has_message(|message| message.get_fee_change_count() > 0) => {
                 crate::Feature::SendTimeGasCosts.get_version()
             }
             Self::Delivery(delivery) if delivery.entries.count_old_entries() < delivery.entries.len() => {

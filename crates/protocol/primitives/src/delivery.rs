@@ -111,13 +111,12 @@ impl QueueEntries {
         (0..self.len()).filter(|&offset| self.get_log_length(offset).is_none()).count()
     }
 
-    /// Returns whether a message, or a returned one, encodes [`crate::MessageTerms::fee_change_count`].
-    pub fn has_fee_change_count(&self) -> bool {
-        let has_count = |message: &Message| message.get_fee_change_count() > 0;
+    /// Returns whether a message, or a returned one, satisfies `predicate`.
+    pub fn has_message(&self, predicate: impl Fn(&Message) -> bool) -> bool {
         match self {
-            Self::Messages(messages) => messages.iter().any(has_count),
+            Self::Messages(messages) => messages.iter().any(predicate),
             Self::Returns(returns) => {
-                returns.iter().filter_map(|entry| entry.terms.as_ref()).any(|terms| has_count(&terms.message))
+                returns.iter().filter_map(|entry| entry.terms.as_ref()).any(|terms| predicate(&terms.message))
             }
         }
     }

@@ -81,6 +81,10 @@ define_features! {
     V4 {
         /// A fee that a call forwards raises the price of forwarding on that chain, and not its base fee.
         ForwardingPrice,
+        /// Each delivery and return logs its parties, its asset and its amount.
+        PaymentLogs,
+        /// A send can carry a reference, which its sender can use once.
+        PaymentReferences,
         /// Validators, storage nodes and governors can be replaced, and the registry names the holders of keys.
         Membership,
         /// A signed change of the registry can have an expiry.

@@ -21,12 +21,17 @@ pub struct MessageTerms {
     /// From rules version 3, the number of fee changes after which the call's gas costs are read. With 0, which is not
     /// encoded, they are the lowest.
     pub fee_change_count: u32,
+    /// From rules version 4, the sender's reference. Zero means none, and is not encoded.
+    pub reference: Hash,
 }
 
 impl BorshSerialize for MessageTerms {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         BorshSerialize::serialize(&(self.fee, self.release_index), writer)?;
-        if self.fee_change_count > 0 { BorshSerialize::serialize(&self.fee_change_count, writer) } else { Ok(()) }
+        if self.fee_change_count > 0 {
+            BorshSerialize::serialize(&self.fee_change_count, writer)?;
+        }
+        if self.reference.is_zero() { Ok(()) } else { BorshSerialize::serialize(&self.reference, writer) }
     }
 }
 
@@ -75,6 +80,11 @@ impl Message {
         self.terms.map_or(0, |terms| terms.fee_change_count)
     }
 
+    /// Returns [`MessageTerms::reference`], which is zero under rules version 1.
+    pub fn get_reference(&self) -> Hash {
+        self.terms.map_or(Hash::ZERO, |terms| terms.reference)
+    }
+
     /// Returns the index of the message's release. Only one with terms, and an amount or a fee, has a release.
     pub fn get_release_index(&self) -> Option<u64> {
         self.terms.filter(|terms| self.amount > 0 || terms.fee > 0).map(|terms| terms.release_index)
@@ -89,12 +99,14 @@ impl Message {
 // The byte of `is_resendable` holds these flags. Earlier versions refuse each, so no bytes that they accept change meaning.
 const TERMS_FLAG: u8 = 0x80;
 const FEE_CHANGE_COUNT_FLAG: u8 = 0x40;
+const REFERENCE_FLAG: u8 = 0x20;
 
 impl BorshSerialize for Message {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
         self.get_fixed_fields().serialize(writer)?;
         let flags = (TERMS_FLAG * u8::from(self.terms.is_some()))
-            | (FEE_CHANGE_COUNT_FLAG * u8::from(self.get_fee_change_count() > 0));
+            | (FEE_CHANGE_COUNT_FLAG * u8::from(self.get_fee_change_count() > 0))
+            | (REFERENCE_FLAG * u8::from(!self.get_reference().is_zero()));
         BorshSerialize::serialize(&(flags | u8::from(self.is_resendable), &self.payload), writer)?;
         self.terms.iter().try_for_each(|terms| terms.serialize(writer))
     }
@@ -106,14 +118,15 @@ impl BorshDeserialize for Message {
             BorshDeserialize::deserialize_reader(reader)?;
         let byte = u8::deserialize_reader(reader)?;
         let (is_resendable, flags) = (byte & 1 == 1, byte & !1);
-        if flags != 0 && flags & !FEE_CHANGE_COUNT_FLAG != TERMS_FLAG {
+        if flags != 0 && flags & !(FEE_CHANGE_COUNT_FLAG | REFERENCE_FLAG) != TERMS_FLAG {
             return Err(Error::new(ErrorKind::InvalidData, format!("invalid message flags {byte:#04x}")));
         }
         let payload = Bytes::deserialize_reader(reader)?;
         let read_terms = || -> Result<MessageTerms> {
             let (fee, release_index) = BorshDeserialize::deserialize_reader(reader)?;
             let fee_change_count = deserialize_extension(flags & FEE_CHANGE_COUNT_FLAG != 0, reader)?;
-            Ok(MessageTerms { fee, release_index, fee_change_count })
+            let reference = deserialize_extension(flags & REFERENCE_FLAG != 0, reader)?;
+            Ok(MessageTerms { fee, release_index, fee_change_count, reference })
         };
         let terms = (flags != 0).then(read_terms).transpose()?;
         Ok(Self {

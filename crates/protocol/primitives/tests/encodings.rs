@@ -33,6 +33,7 @@ fn generate_item() -> impl Strategy<Value = Item> {
             fee,
             release_index,
             fee_change_count: has_count.into(),
+            ..MessageTerms::default()
         }),
         ..message
     });
@@ -138,7 +139,7 @@ fn an_extension_is_flagged_and_absent_while_empty() {
 /// `sdk/typescript/test/formats.test.ts` has the same values.
 #[test]
 fn a_message_of_version_3_has_a_fixed_encoding_and_leaf() {
-    let terms = Some(MessageTerms { fee: 5, release_index: 6, fee_change_count: 7 });
+    let terms = Some(MessageTerms { fee: 5, release_index: 6, fee_change_count: 7, ..MessageTerms::default() });
     let message = Message { is_resendable: true, terms, ..Message::default() };
     let mut bytes = codec::encode(&message);
     assert_eq!(

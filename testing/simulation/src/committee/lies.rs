@@ -92,7 +92,7 @@ impl Forger<'_> {
         let (amount, fee) = (self.choose_amount(asset), self.choose_amount(AssetIndex::NATIVE));
         let (rng, terms) = (
             &mut *self.rng,
-            MessageTerms { fee, release_index: self.outbox.releases.len() as u64, fee_change_count: 0 },
+            MessageTerms { fee, release_index: self.outbox.releases.len() as u64, ..MessageTerms::default() },
         );
         let other_chains = [CHAINS[0], CHAINS[1], CHAINS[2], UNKNOWN_CHAIN];
         let special_recipients =

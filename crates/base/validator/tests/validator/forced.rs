@@ -358,7 +358,7 @@ pub fn create_version_2_item(cluster: &Cluster) -> Item {
     let (chain, channel) = (genesis.chains[0].clone(), channels.prove_record(ROLLUP_INDEX).unwrap());
     let mut delivery =
         build_delivery(&store, genesis.header.block(), chain, channel, QueueKind::Messages, 0..1).unwrap();
-    let terms = Some(MessageTerms { fee: 0, release_index: 0, fee_change_count: 0 });
+    let terms = Some(MessageTerms { fee: 0, release_index: 0, ..MessageTerms::default() });
     delivery.entries = QueueEntries::Messages(vec![Message { terms, ..message }]);
     Item::Delivery(Arc::new(delivery))
 }

@@ -2,28 +2,36 @@
 
 use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::{SolCall, SolInterface, SolValue};
-use interlane_channel::{SendError, validate_message};
+use interlane_channel::{SendError, validate_content, validate_message};
 use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
-use interlane_primitives::{Address, ChainId, ChainIndex, Feature, GATEWAY_ADDRESS, Message, MessageId};
+use interlane_primitives::{Address, ChainId, ChainIndex, Feature, GATEWAY_ADDRESS, Message, MessageId, MessageTerms};
 use revm::context::JournalTr;
 
-use super::balances::debit_balance;
+use super::balances::{credit_balance, debit_balance, get_balance};
 use super::message_fee::{PaidFee, charge_message_fee};
 use super::message_state::{MessageState, has_message_state, needs_return_key, replace_message_state};
 use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
+use super::references::{read_expiry_ms, use_reference};
 use super::token_bridge::is_transfer_to_zero;
 use crate::ForcedItem;
 use crate::abi::IAttributes::IAttributesCalls;
 use crate::abi::IGateway::{self, IGatewayCalls};
 use crate::abi::{
-    DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, encode_interoperable_address, is_asset_address,
+    DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, describe_delivery, encode_interoperable_address,
+    is_asset_address,
 };
-use crate::gas::{QUEUE_GAS, compute_forced_inclusion_gas};
+use crate::gas::{QUEUE_GAS, TOKEN_WRITE_GAS, compute_forced_inclusion_gas};
 
 pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
     let function = call.decode_input()?;
-    if !matches!(function, IGatewayCalls::send(_) | IGatewayCalls::sendWithCallback(_) | IGatewayCalls::sendMessage(_))
-    {
+    let (feature, is_payable) = match function {
+        IGatewayCalls::send(_) | IGatewayCalls::sendWithCallback(_) | IGatewayCalls::sendMessage(_) => (None, true),
+        IGatewayCalls::sendWithReference(_) => (Some(Feature::PaymentReferences), true),
+        IGatewayCalls::getReferenceExpiry(_) => (Some(Feature::PaymentReferences), false),
+        _ => (None, false),
+    };
+    call.require_feature(feature)?;
+    if !is_payable {
         call.require_value(U256::ZERO)?;
     }
     Ok(match function {
@@ -33,6 +41,10 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
                 .to_vec()
         }
         IGatewayCalls::sendWithCallback(arguments) => send_asset(call, arguments)?.to_vec(),
+        IGatewayCalls::sendWithReference(arguments) => send_with_reference(call, arguments)?.to_vec(),
+        IGatewayCalls::getReferenceExpiry(query) => {
+            read_expiry_ms(call.journal, query.sender, query.referenceId).abi_encode()
+        }
         IGatewayCalls::sendMessage(arguments) => send_erc7786_message(call, arguments)?.to_vec(),
         IGatewayCalls::resend(arguments) => resend_message(call, arguments)?.to_vec(),
         IGatewayCalls::supportsAttribute(query) => IAttributesCalls::valid_selector(query.selector.0).abi_encode(),
@@ -51,7 +63,13 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
 }
 
 fn send_asset(call: &mut PrecompileCall, arguments: IGateway::sendWithCallbackCall) -> Result<MessageId, Failure> {
-    let message = Message {
+    let (asset, amount) = (arguments.asset, arguments.amount);
+    send_message(call, create_message(call, arguments), asset, amount)
+}
+
+/// Returns the message of `arguments`, without its asset and amount.
+fn create_message(call: &PrecompileCall, arguments: IGateway::sendWithCallbackCall) -> Message {
+    Message {
         source: call.gateway.chain,
         destination: ChainId(arguments.destination),
         sender: call.caller,
@@ -61,8 +79,52 @@ fn send_asset(call: &mut PrecompileCall, arguments: IGateway::sendWithCallbackCa
         callback_gas_limit: arguments.callbackGasLimit,
         payload: arguments.payload.0,
         ..Message::default()
+    }
+}
+
+fn send_with_reference(
+    call: &mut PrecompileCall,
+    arguments: IGateway::sendWithReferenceCall,
+) -> Result<MessageId, Failure> {
+    let (destination, recipient, asset, amount, deadline_ms, gas_limit, payload, callback_gas, reference, expiry_ms) =
+        arguments.into();
+    use_reference(call, reference, expiry_ms)?;
+    let arguments = (destination, recipient, asset, amount, deadline_ms, gas_limit, payload, callback_gas);
+    let terms = Some(MessageTerms { reference, ..MessageTerms::default() });
+    let message = Message { terms, ..create_message(call, arguments.into()) };
+    let is_local = message.destination == message.source && gas_limit == 0 && callback_gas == 0;
+    let id = match is_local {
+        true => pay_locally(call, message, asset, amount).map(|()| MessageId::ZERO)?,
+        false => send_message(call, message, asset, amount)?,
     };
-    send_message(call, message, arguments.asset, arguments.amount)
+    let sender = call.caller;
+    let event =
+        IGateway::PaymentSent { messageId: id, sender, referenceId: reference, destination, recipient, asset, amount };
+    call.emit_event(GATEWAY_ADDRESS, &event);
+    Ok(id)
+}
+
+/// Pays the recipient of a plain `message` to this chain, as its delivery would.
+fn pay_locally(call: &mut PrecompileCall, mut message: Message, asset: Address, amount: U256) -> Result<(), Failure> {
+    let Message { sender, recipient, .. } = message;
+    call.gateway.registry.find_asset(asset).ok_or(IGateway::UnknownAsset { asset })?;
+    validate_content(&message, call.gateway.timestamp_ms).map_err(convert_send_error)?;
+    if !can_spend_payment(call, recipient, call.gateway.is_ledger) {
+        return Err(IGateway::InvalidRecipient { recipient }.into());
+    }
+    call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
+    call.charge_write(TOKEN_WRITE_GAS)?;
+    if get_balance(call.journal, asset, recipient).is_zero() {
+        call.charge_new_key(TOKEN_WRITE_GAS)?;
+    }
+    debit_balance(call.journal, asset, if asset.is_zero() { GATEWAY_ADDRESS } else { sender }, amount)?;
+    credit_balance(call.journal, asset, recipient, amount);
+    if !asset.is_zero() {
+        call.emit_event(asset, &IERC20::Transfer { from: sender, to: recipient, value: amount });
+    }
+    message.amount = amount.saturating_to();
+    call.emit_event(GATEWAY_ADDRESS, &describe_delivery(MessageId::ZERO, &message, asset));
+    Ok(())
 }
 
 fn send_erc7786_message(call: &mut PrecompileCall, arguments: IGateway::sendMessageCall) -> Result<MessageId, Failure> {
@@ -176,7 +238,7 @@ fn send_message(
         return Err(IGateway::WithdrawalWithCall.into());
     }
     // A call to such a recipient reverts, and so returns its value.
-    if message.gas_limit == 0 && !can_spend_payment(call, message.recipient, destination) {
+    if message.gas_limit == 0 && !can_spend_payment(call, message.recipient, destination == ChainIndex::LEDGER) {
         return Err(IGateway::InvalidRecipient { recipient: message.recipient }.into());
     }
     call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
@@ -217,8 +279,8 @@ fn pay_for_message(
     if has_fees { charge_message_fee(call, destination, message) } else { Ok(PaidFee::default()) }
 }
 
-/// Returns `false` if this chain knows that nobody could spend a plain payment to `recipient` on `destination`.
-fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, destination: ChainIndex) -> bool {
+/// Returns `false` if this chain knows that nobody could spend a plain payment to `recipient`.
+fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, is_on_ledger: bool) -> bool {
     if recipient.is_zero() || call.gateway.registry.is_precompile(recipient) {
         return false;
     }
@@ -229,7 +291,7 @@ fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, destination:
         return false;
     }
     // A contract's address has no private key, and nothing can be deployed on the ledger.
-    destination != ChainIndex::LEDGER || {
+    !is_on_ledger || {
         let Ok(account) = call.journal.load_account(recipient);
         account.info.is_empty_code_hash() && !account.is_created_locally()
     }

@@ -139,8 +139,8 @@ impl GatewayState {
         }
         let commit_send = |(destination, mut message, fee): (ChainIndex, Message, PaidFee)| {
             let fee_change_count = if message.gas_limit > 0 { self.registry.get_costs_count(destination) } else { 0 };
-            let terms =
-                MessageTerms { fee: fee.amount, release_index: self.channels.release_count(), fee_change_count };
+            let (release_index, reference) = (self.channels.release_count(), message.get_reference());
+            let terms = MessageTerms { fee: fee.amount, release_index, fee_change_count, reference };
             message.terms = self.registry.rules_version.has(Feature::Releases).then_some(terms);
             self.flows.record_flow(Flow::Sent, message.asset, message.amount, message.terms.is_none());
             let id = self.channels.send(destination, message.clone()).expect("the gateway validated the message");

@@ -16,6 +16,7 @@ mod message_state;
 mod precompile;
 mod prices;
 mod recreation;
+mod references;
 mod self_destruct;
 mod token;
 mod token_bridge;

@@ -3,7 +3,7 @@
 use alloy_primitives::U256;
 use alloy_sol_types::abi::AbiDecoderConfig;
 use alloy_sol_types::{SolError, SolEvent, SolInterface};
-use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use interlane_primitives::{Address, Feature, GATEWAY_ADDRESS};
 use revm::context::JournalTr;
 use revm::handler::{EthPrecompiles, PrecompileProvider};
 use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, InterpreterResult};
@@ -68,6 +68,12 @@ impl PrecompileCall<'_> {
     pub fn charge_new_key(&mut self, paid_gas: u64) -> Result<(), Failure> {
         let costs = self.gateway.gas_costs.filter(|_| !self.is_direct);
         self.charge_gas(costs.map_or(0, |costs| costs.new_key_gas.saturating_sub(paid_gas)))
+    }
+
+    /// Refuses a function that needs `feature` as earlier rules do, which cannot decode its call.
+    pub fn require_feature(&self, feature: Option<Feature>) -> Result<(), Failure> {
+        let is_known = feature.is_none_or(|feature| self.gateway.registry.rules_version.has(feature));
+        if is_known { Ok(()) } else { Err(IGateway::InvalidCallData.into()) }
     }
 
     pub fn require_value(&self, expected: U256) -> Result<(), Failure> {

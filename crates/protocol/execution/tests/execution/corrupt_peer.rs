@@ -105,7 +105,10 @@ fn an_entry_without_its_exact_release_blocks_only_its_queue() {
         (create_message(1), A_INDEX),
         (Message { asset: TOKEN, ..message.clone() }, A_INDEX),
         (
-            Message { terms: Some(MessageTerms { fee: 1, release_index: 0, fee_change_count: 0 }), ..message.clone() },
+            Message {
+                terms: Some(MessageTerms { fee: 1, release_index: 0, ..MessageTerms::default() }),
+                ..message.clone()
+            },
             A_INDEX,
         ),
         (message.clone(), B_INDEX),
@@ -149,7 +152,7 @@ fn messages_that_no_gateway_would_send_are_consumed_and_pay_their_fee() {
     }
     for (index, message) in (0..).zip(&mut messages) {
         (message.nonce, message.terms) =
-            (index, Some(MessageTerms { fee: 3, release_index: index, fee_change_count: 0 }));
+            (index, Some(MessageTerms { fee: 3, release_index: index, ..MessageTerms::default() }));
     }
     let reasons = list_return_reasons(&deliver_funded(&mut network, QueueEntries::Messages(messages)));
     assert_eq!((reasons.len(), &reasons[..3]), (19, &[Some(ReturnReason::Reverted); 3][..]));
@@ -168,7 +171,7 @@ fn entries_raise_the_price_only_by_what_they_have_paid() {
     let drain_time = network.states[&A].header().drain_time();
     assert_eq!(deliver_funded(&mut network, QueueEntries::Returns(vec![create_return(&sent); 100])).len(), 100);
     let create_call = |nonce| {
-        let terms = MessageTerms { fee: if nonce == 0 { 5 } else { 0 }, release_index: 0, fee_change_count: 0 };
+        let terms = MessageTerms { fee: if nonce == 0 { 5 } else { 0 }, release_index: 0, ..MessageTerms::default() };
         Message {
             nonce,
             recipient,
@@ -191,7 +194,7 @@ fn a_call_forwards_no_more_than_its_message_has_paid() {
         let recipient = network.deploy_runner(A);
         let send = IGateway::sendCall { gasLimit: 200_000, ..create_payment(C, TOKEN, 0) };
         let payload = vec![create_call_step(GATEWAY_ADDRESS, send); 12].abi_encode().into();
-        let terms = Some(MessageTerms { fee, release_index: 0, fee_change_count: 0 });
+        let terms = Some(MessageTerms { fee, release_index: 0, ..MessageTerms::default() });
         let message = Message { recipient, gas_limit: 2_000_000, payload, terms, ..create_message(0) };
         let balance = network.get_balance(A, NATIVE, FEE_ACCOUNT);
         let receipt = deliver_funded(&mut network, QueueEntries::Messages(vec![message])).remove(0);

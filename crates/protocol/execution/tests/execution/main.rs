@@ -13,6 +13,7 @@ mod ledger;
 mod lookahead;
 mod message_fees;
 mod prices;
+mod references;
 mod rules;
 mod sends;
 mod state;

@@ -64,7 +64,9 @@ pub(crate) fn list_postings(seed: u64, block: &ChainBlock) -> Vec<Posting> {
             add_term(Term::LogAddress(log.address));
             let is_step_log = log.address == GATEWAY_ADDRESS
                 && log.topics().first() != Some(&IGateway::MessageResent::SIGNATURE_HASH);
-            let topics = log.topics().iter().enumerate().filter(|&(position, _)| !(is_step_log && position == 1));
+            // A payment within one chain has no step, and the id zero.
+            let is_step_id = |position, topic: &Hash| is_step_log && position == 1 && !topic.is_zero();
+            let topics = log.topics().iter().enumerate().filter(|&(position, topic)| !is_step_id(position, topic));
             topics.for_each(|(_, &topic)| add_term(Term::LogTopic(topic)));
         }
     }

@@ -32,7 +32,8 @@ impl Producer {
         let mut updater = ChannelsUpdater::new(self.channels.clone(), 0).with_release_count(self.log.leaf_count());
         for offset in 0..1_001 {
             let destination = if offset == 500 { STALLED_QUEUE.consumer } else { QUEUE.consumer };
-            let terms = Some(MessageTerms { fee: 0, release_index: updater.release_count(), fee_change_count: 0 });
+            let terms =
+                Some(MessageTerms { fee: 0, release_index: updater.release_count(), ..MessageTerms::default() });
             let nonce = updater.get_next_nonce(get_index(destination));
             let message =
                 Message { source: QUEUE.producer, destination, nonce, amount: 1, terms, ..Message::default() };
