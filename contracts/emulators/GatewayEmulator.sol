@@ -58,6 +58,20 @@ contract GatewayEmulator is Emulator, IGateway {
         return chargeSend(asset, amount, sendGas);
     }
 
+    function sendPayouts(Payout[] calldata payouts) external payable {
+        uint256 sendGas = 0;
+        uint256 value = 0;
+        for (uint256 index = 0; index < payouts.length; ++index) {
+            Payout calldata payout = payouts[index];
+            sendGas += QUEUE_GAS + useReference(payout.referenceId, payout.expiryMs);
+            if (payout.destination == block.chainid) sendGas += readSlot(REGISTRY_SLOT);
+            else sendGas += computeFeeGas(payout.destination, 0, 0);
+            if (payout.asset == address(0)) value += payout.amount;
+            else TokenEmulator(payout.asset).debitMessage(msg.sender, payout.amount);
+        }
+        chargeSend(address(0), value, sendGas);
+    }
+
     function sendMessage(bytes calldata recipient, bytes calldata payload, bytes[] calldata attributes)
         external
         payable
@@ -98,8 +112,15 @@ contract GatewayEmulator is Emulator, IGateway {
         revert NoCurrentMessage();
     }
 
-    function getReferenceExpiry(address sender, bytes32 referenceId) public view returns (uint64) {
-        return uint64(readSlot(deriveReferenceSlot(sender, referenceId)) >> 192);
+    function getReferenceExpiries(address sender, bytes32[] calldata referenceIds)
+        external
+        view
+        returns (uint64[] memory expiriesMs)
+    {
+        expiriesMs = new uint64[](referenceIds.length);
+        for (uint256 index = 0; index < referenceIds.length; ++index) {
+            expiriesMs[index] = uint64(readSlot(deriveReferenceSlot(sender, referenceIds[index])) >> 192);
+        }
     }
 
     function supportsAttribute(bytes4 selector) public pure returns (bool) {
@@ -108,7 +129,7 @@ contract GatewayEmulator is Emulator, IGateway {
 
     /// Returns the gas of the use.
     function useReference(bytes32 referenceId, uint64 expiryMs) private returns (uint256) {
-        uint64 storedExpiryMs = getReferenceExpiry(msg.sender, referenceId);
+        uint64 storedExpiryMs = uint64(readSlot(deriveReferenceSlot(msg.sender, referenceId)) >> 192);
         if (storedExpiryMs > 0) revert ReferenceUsed(referenceId, storedExpiryMs);
         writeSlot(deriveReferenceSlot(msg.sender, referenceId), uint256(expiryMs) << 192);
         return REFERENCE_GAS + readSlot(REGISTRY_SLOT);

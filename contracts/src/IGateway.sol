@@ -7,6 +7,17 @@ IGateway constant GATEWAY = IGateway(0x0000000000000000000000000000000000007786)
 /// @title The Interlane gateway
 /// @notice Sends payments and calls to other chains. It is also an ERC-7786 source gateway.
 interface IGateway {
+    /// @notice The fields are as in `sendWithReference`.
+    // solhint-disable-next-line gas-struct-packing
+    struct Payout {
+        uint64 destination;
+        address recipient;
+        address asset;
+        uint256 amount;
+        bytes32 referenceId;
+        uint64 expiryMs;
+    }
+
     /// @notice On the source: the message is in the outbox.
     event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce);
     /// @notice On the destination: the message had its one execution.
@@ -134,8 +145,15 @@ interface IGateway {
         uint64 expiryMs
     ) external payable returns (bytes32 messageId);
 
-    /// @notice Returns the expiry with which `sender` has used `referenceId`, or 0 if it is unused or forgotten.
-    function getReferenceExpiry(address sender, bytes32 referenceId) external view returns (uint64 expiryMs);
+    /// @notice Makes a `sendWithReference` without a deadline or a call for each of `payouts`, or for none of them.
+    /// `msg.value` is the sum of their amounts of the native asset.
+    function sendPayouts(Payout[] calldata payouts) external payable;
+
+    /// @notice Returns the expiry with which `sender` has used each reference, or 0 if it is unused or forgotten.
+    function getReferenceExpiries(address sender, bytes32[] calldata referenceIds)
+        external
+        view
+        returns (uint64[] memory expiriesMs);
 
     /// @notice ERC-7786. Without attributes the message has no deadline and 500,000 gas.
     /// @param recipient An ERC-7930 address.

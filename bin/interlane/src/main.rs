@@ -101,5 +101,6 @@ fn main() -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     let text = format!("error: {error:#}");
     text.split(|character| character == '\n' && !quotes_network).for_each(output::print_diagnostic);
-    if error.is::<wallet::UnresolvedPayment>() { UNRESOLVED_EXIT_CODE.into() } else { ExitCode::FAILURE }
+    let is_unresolved = error.is::<wallet::UnresolvedPayment>() || error.is::<wallet::UnfinishedPayouts>();
+    if is_unresolved { UNRESOLVED_EXIT_CODE.into() } else { ExitCode::FAILURE }
 }

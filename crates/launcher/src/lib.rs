@@ -29,7 +29,7 @@ mod process;
 mod restart;
 mod services;
 mod supervisor;
-mod table;
+pub mod table;
 pub mod topology;
 
 pub use allocation::{

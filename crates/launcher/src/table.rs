@@ -7,7 +7,7 @@ use crate::NodeError;
 
 /// Spreadsheets use semicolons where the comma is the decimal mark.
 pub(crate) const DELIMITERS: [u8; 3] = *b",;\t";
-const MAX_TABLE_BYTES: usize = 4 << 20;
+const MAX_TABLE_BYTES: usize = 64 << 20;
 
 pub(crate) fn read_rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<csv::StringRecord>> {
     let mut builder = csv::ReaderBuilder::new();
@@ -20,7 +20,7 @@ pub(crate) fn normalize_name(name: &str) -> String {
 }
 
 /// A column, which the header may give any of its `names`.
-pub(crate) struct Column {
+pub struct Column {
     pub names: &'static [&'static str],
     pub is_required: bool,
 }
@@ -35,7 +35,7 @@ impl Column {
 
 /// The text of one row in one column.
 #[derive(Clone, Copy)]
-pub(crate) struct Cell<'a> {
+pub struct Cell<'a> {
     pub text: &'a str,
     column_name: &'static str,
     delimiter: u8,
@@ -45,6 +45,20 @@ impl Cell<'_> {
     /// Describes the cell, followed by `cause`.
     pub fn describe_error(&self, cause: impl std::fmt::Display) -> String {
         format!("{} is {:?}, {cause}", self.column_name, self.text)
+    }
+
+    /// Refuses an exact amount whose point may be a thousands separator, or which a spreadsheet may have rounded.
+    pub fn check_decimal_point(&self) -> Result<(), String> {
+        let is_grouped = self.text.rsplit_once('.').is_some_and(|(whole, fraction)| {
+            fraction.len() == 3 && (1..=3).contains(&whole.len()) && !whole.starts_with('0')
+        });
+        if self.delimiter == b';' && is_grouped {
+            Err(self.describe_error("whose point may mark thousands or decimals; write it without one, or add a digit"))
+        } else if self.text.to_lowercase().contains("e+") {
+            Err(self.describe_error("which a spreadsheet may have rounded; format its column as text"))
+        } else {
+            Ok(())
+        }
     }
 
     /// Parses a number that is not negative, and that may be followed by one of `units`.
@@ -82,7 +96,7 @@ impl Cell<'_> {
 
 /// Calls `handle_row` with the `columns` of each row of the file at `path`. Rows before the header, empty rows, comments
 /// and totals are skipped, and so are other columns.
-pub(crate) fn read_table<const COUNT: usize>(
+pub fn read_table<const COUNT: usize>(
     path: &Path,
     columns: &[Column; COUNT],
     handle_row: impl FnMut([Cell<'_>; COUNT]) -> Result<(), String>,

@@ -7,7 +7,8 @@ export const gatewayAddress = "0x0000000000000000000000000000000000007786";
 export const gatewayAbi = parseAbi([
   "function send(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload) payable returns (bytes32 messageId)",
   "function sendWithReference(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 callbackGasLimit, bytes32 referenceId, uint64 expiryMs) payable returns (bytes32 messageId)",
-  "function getReferenceExpiry(address sender, bytes32 referenceId) view returns (uint64 expiryMs)",
+  "function sendPayouts((uint64 destination, address recipient, address asset, uint256 amount, bytes32 referenceId, uint64 expiryMs)[] payouts) payable",
+  "function getReferenceExpiries(address sender, bytes32[] referenceIds) view returns (uint64[] expiriesMs)",
   "function forceTransaction(uint64 chainId, bytes transaction)",
   "event MessageQueued(bytes32 indexed messageId, uint64 indexed destination, uint64 nonce)",
   "event MessageExecuted(bytes32 indexed messageId, uint64 indexed source, uint64 nonce, bool success)",

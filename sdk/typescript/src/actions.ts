@@ -14,6 +14,7 @@ import { InterlaneClient, type ClientOptions } from "./client.js";
 import type { SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
 import { checkPayment, type Payment } from "./payment.js";
+import { PayoutRun, type PayoutParameters, type PayoutResult } from "./payouts.js";
 import { rejectOnAbort, type WaitOptions } from "./polling.js";
 import { listSentMessages } from "./resolver.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
@@ -105,6 +106,14 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
       async sendMessage(parameters: SendParameters & SendOptions): Promise<Hash> {
         const call = await rejectOnAbort(buildSendCall(client.chain.id, parameters), parameters.signal);
         return createSender(client.chain.id).sendCall(call, parameters);
+      },
+
+      /**
+       * Pays each of `payouts` from the client's chain, unless its account has used that reference there, and proves the
+       * outcomes. After an error or a crash, call it again with the same list.
+       */
+      async sendPayouts(parameters: PayoutParameters): Promise<PayoutResult[]> {
+        return new PayoutRun(createSender(client.chain.id), parameters).payRows();
       },
 
       /** Waits for the proved outcome of the one message that the transaction with `hash` sent. */

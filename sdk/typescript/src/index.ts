@@ -23,6 +23,7 @@ export {
 export { LightClient, type SentMessage } from "./light-client.js";
 export { getChain, type ChainSelector, type Genesis, type NetworkFile } from "./network.js";
 export type { Payment } from "./payment.js";
+export { deriveReference, type Payout, type PayoutParameters, type PayoutResult } from "./payouts.js";
 export type { WaitOptions } from "./polling.js";
 export type { FinalStatus, MessageStatus, MessageStep, Status } from "./status.js";
 export { createTransport } from "./transport.js";

@@ -107,28 +107,20 @@ export class LightClient {
   }
 
   /** Returns what the destination did with the message at the nonce of `message`. */
-  verifyOutcome(proof: Hex, message: Omit<SentMessage, "id">): Outcome {
-    const decoded = this.#decodeProof(encoding.outcomeProofCoder, proof, 1);
-    const nonce = BigInt(message.nonce);
-    if (decoded.TAG === "noReturns") {
-      const record = this.#verifyChannel(decoded.data, message.destination, message.source);
-      checkCondition(nonce < record.consumedMessages, `nonce ${nonce} has not been consumed`);
-      checkEqual("return count", 0n, record.returns.leafCount);
-      return { status: "executed" };
-    }
-    const { channel, start, entries } = this.#verifyDelivery(decoded.data, message.destination, message.source);
-    checkCondition(nonce < channel.record.consumedMessages, `nonce ${nonce} has not been consumed`);
-    checkCondition(entries.TAG === "returns", "the proof holds messages, expected returns");
-    const returns = entries.data;
-    const offset = returns.findIndex((entry) => entry.nonce === nonce);
-    if (offset >= 0) return { status: returns[offset].reason, returnIndex: Number(start) + offset };
-    // Returns are queued by increasing nonce, so none outside a range that encloses the nonce can have it.
-    const isEnclosed =
-      (start === 0n || returns[0].nonce < nonce) &&
-      (start + BigInt(returns.length) === channel.record.returns.leafCount ||
-        returns[returns.length - 1].nonce > nonce);
-    checkCondition(isEnclosed, `the returns in the proof do not enclose nonce ${nonce}`);
-    return { status: "executed" };
+  verifyOutcome(proof: Hex, { source, destination, nonce }: Omit<SentMessage, "id">): Outcome {
+    return this.#verifyReturns(proof, source, destination)(nonce);
+  }
+
+  /** Like `verifyOutcome`, for many nonces. The returned function gives null for one that `proof` does not decide. */
+  verifyOutcomes(proof: Hex, source: number, destination: number): (nonce: number) => Outcome | null {
+    const decideOutcome = this.#verifyReturns(proof, source, destination);
+    return (nonce) => {
+      try {
+        return decideOutcome(nonce);
+      } catch {
+        return null;
+      }
+    };
   }
 
   /** Returns a finalized registry. */
@@ -137,6 +129,34 @@ export class LightClient {
     const { header } = this.#verifyFinality(finality);
     checkEqual("registry hash", header.registryHash, hashInDomain("registry", registryCoder.encode(registry)));
     return registry;
+  }
+
+  /** Returns a function that gives the outcome of a nonce, and throws if `proof` does not decide it. */
+  #verifyReturns(proof: Hex, source: number, destination: number): (nonce: number) => Outcome {
+    const decoded = this.#decodeProof(encoding.outcomeProofCoder, proof, 1);
+    if (decoded.TAG === "noReturns") {
+      const record = this.#verifyChannel(decoded.data, destination, source);
+      return (nonce) => {
+        checkCondition(nonce < record.consumedMessages, `nonce ${nonce} has not been consumed`);
+        checkEqual("return count", 0n, record.returns.leafCount);
+        return { status: "executed" };
+      };
+    }
+    const { channel, start, entries } = this.#verifyDelivery(decoded.data, destination, source);
+    return (nonce) => {
+      checkCondition(nonce < channel.record.consumedMessages, `nonce ${nonce} has not been consumed`);
+      checkCondition(entries.TAG === "returns", "the proof holds messages, expected returns");
+      const returns = entries.data;
+      const offset = returns.findIndex((entry) => entry.nonce === BigInt(nonce));
+      if (offset >= 0) return { status: returns[offset].reason, returnIndex: Number(start) + offset };
+      // Returns are queued by increasing nonce, so none outside a range that encloses the nonce can have it.
+      const isEnclosed =
+        (start === 0n || returns[0].nonce < nonce) &&
+        (start + BigInt(returns.length) === channel.record.returns.leafCount ||
+          returns[returns.length - 1].nonce > nonce);
+      checkCondition(isEnclosed, `the returns in the proof do not enclose nonce ${nonce}`);
+      return { status: "executed" };
+    };
   }
 
   /** Later rules may change what follows the finality proof at `finalityOffset`. The error then names their version. */

@@ -28,6 +28,7 @@ import { EndpointError, PaymentReplacedError, PaymentUnresolvedError, TimeoutErr
 import { findChainEntry, getChain, getFinalityWaitMs, getRetryIntervalMs } from "./network.js";
 import type { Submission } from "./outbox.js";
 import { decodeTransaction, getDeadlineMs, isNonceUnknown, type Payment, type SignedTransaction } from "./payment.js";
+import type { GatewayPayout } from "./payouts.js";
 import {
   enforceLimit,
   getTimeoutMs,
@@ -65,6 +66,7 @@ export interface SendOptions extends WaitOptions {
 
 export type GatewayCall = { priorityFee?: bigint } & (
   | { functionName: "send"; args: readonly [bigint, Address, Address, bigint, bigint, bigint, Hex]; value: bigint }
+  | { functionName: "sendPayouts"; args: readonly [GatewayPayout[], ...undefined[]]; value: bigint }
   | { functionName: "forceTransaction"; args: readonly [bigint, Hex, ...undefined[]]; value: bigint }
 );
 

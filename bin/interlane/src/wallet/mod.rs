@@ -4,6 +4,7 @@ mod account;
 mod format;
 mod overview;
 mod payment;
+mod payouts;
 mod resume;
 mod send;
 mod state;
@@ -16,6 +17,7 @@ use interlane_client::{Client, ClientOptions, parse};
 
 pub use self::format::{format_quantity, get_chain_name};
 pub use self::payment::UnresolvedPayment;
+pub use self::payouts::UnfinishedPayouts;
 use self::state::PersistentClient;
 pub use self::status::delete_sending_record;
 use crate::network_path::NetworkPath;
@@ -29,6 +31,8 @@ pub enum Command {
     Deposit(send::DepositArgs),
     /// Move funds from a rollup to the base ledger
     Withdraw(send::WithdrawArgs),
+    /// Pay the rows of a CSV file. A rerun pays no row twice
+    Pay(payouts::Args),
     /// Complete a payment that timed out or was interrupted, or list such payments
     Resume(resume::ResumeArgs),
     /// Make sure that an unresolved payment never happens, or learn that it is too late
@@ -48,6 +52,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Send(args) => send::send_message(args).await,
         Command::Deposit(args) => send::deposit_funds(args).await,
         Command::Withdraw(args) => send::withdraw_funds(args).await,
+        Command::Pay(args) => payouts::pay_rows(args).await,
         Command::Resume(args) => resume::resume_payment(args).await,
         Command::Cancel(args) => resume::cancel_payment(args).await,
         Command::Balance(args) => overview::show_balances(args).await,

@@ -64,6 +64,10 @@ pub enum ClientError {
     InsufficientFunds { chain: ChainId, balance: Amount, cost: Amount },
     #[error("nobody can spend from recipient {0}: it is the zero address, a precompile, the gateway or an asset")]
     ReservedRecipient(Address),
+    #[error("invalid payout {number}: {cause}")]
+    InvalidPayout { number: usize, cause: String },
+    #[error("the payouts need {total} of the smallest unit of asset {asset}, and the balance is {balance}")]
+    UnaffordablePayouts { asset: Address, total: Amount, balance: Amount },
     #[error("wrong key: the transaction's sender is {expected}, and the key belongs to {actual}")]
     WrongSigner { expected: Address, actual: Address },
     #[error(transparent)]

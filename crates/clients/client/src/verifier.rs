@@ -225,20 +225,32 @@ impl Verifier {
         nonce: u64,
         proof: OutcomeProof,
     ) -> Result<Outcome, InvalidAnswer> {
-        let outcome = match proof {
-            OutcomeProof::NoReturns(proof) => {
-                decide_outcome(nonce, &self.verify_channel(destination, source, &proof)?, 0, &[])
-            }
+        self.verify_outcomes(source, destination, &[nonce], proof)?[0].ok_or(InvalidAnswer::Inconclusive(nonce))
+    }
+
+    /// Like [`Self::verify_outcome`] for each of `nonces`, with `None` for one that `proof` does not decide.
+    pub fn verify_outcomes(
+        &self,
+        source: ChainId,
+        destination: ChainId,
+        nonces: &[u64],
+        proof: OutcomeProof,
+    ) -> Result<Vec<Option<Outcome>>, InvalidAnswer> {
+        let (record, start, returns) = match proof {
+            OutcomeProof::NoReturns(proof) => (self.verify_channel(destination, source, &proof)?, 0, Vec::new()),
             OutcomeProof::Returns(proof) => {
                 let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
                 let proven = self.verify_delivery(queue, *proof)?;
                 let delivery = proven.delivery();
                 let QueueEntries::Returns(returns) = &delivery.entries else { unreachable!("the queue was checked") };
-                let returns: Vec<_> = returns.iter().map(|entry| (entry.nonce, entry.reason)).collect();
-                decide_outcome(nonce, &delivery.channel.record, delivery.start, &returns)
+                (
+                    delivery.channel.record,
+                    delivery.start,
+                    returns.iter().map(|entry| (entry.nonce, entry.reason)).collect(),
+                )
             }
         };
-        outcome.ok_or(InvalidAnswer::Inconclusive(nonce))
+        Ok(nonces.iter().map(|&nonce| decide_outcome(nonce, &record, start, &returns)).collect())
     }
 
     /// Fails if `encoding` starts with the proof of a header whose rules this program lacks. Later versions keep the

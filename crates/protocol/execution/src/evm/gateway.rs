@@ -7,7 +7,7 @@ use interlane_primitives::limits::DELIVERY_ENTRY_GAS;
 use interlane_primitives::{Address, ChainId, ChainIndex, Feature, GATEWAY_ADDRESS, Message, MessageId, MessageTerms};
 use revm::context::JournalTr;
 
-use super::balances::{credit_balance, debit_balance, get_balance};
+use super::balances::{credit_balance, debit_balance};
 use super::message_fee::{PaidFee, charge_message_fee};
 use super::message_state::{MessageState, has_message_state, needs_return_key, replace_message_state};
 use super::precompile::{Failure, PrecompileCall, is_ethereum_precompile};
@@ -20,14 +20,14 @@ use crate::abi::{
     DEFAULT_MESSAGE_GAS, IERC20, decode_interoperable_address, describe_delivery, encode_interoperable_address,
     is_asset_address,
 };
-use crate::gas::{QUEUE_GAS, TOKEN_WRITE_GAS, compute_forced_inclusion_gas};
+use crate::gas::{PRECOMPILE_CALL_GAS, QUEUE_GAS, TOKEN_WRITE_GAS, compute_forced_inclusion_gas};
 
 pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
     let function = call.decode_input()?;
     let (feature, is_payable) = match function {
         IGatewayCalls::send(_) | IGatewayCalls::sendWithCallback(_) | IGatewayCalls::sendMessage(_) => (None, true),
-        IGatewayCalls::sendWithReference(_) => (Some(Feature::PaymentReferences), true),
-        IGatewayCalls::getReferenceExpiry(_) => (Some(Feature::PaymentReferences), false),
+        IGatewayCalls::sendWithReference(_) | IGatewayCalls::sendPayouts(_) => (Some(Feature::PaymentReferences), true),
+        IGatewayCalls::getReferenceExpiries(_) => (Some(Feature::PaymentReferences), false),
         _ => (None, false),
     };
     call.require_feature(feature)?;
@@ -42,8 +42,11 @@ pub fn run_gateway_call(call: &mut PrecompileCall) -> Result<Vec<u8>, Failure> {
         }
         IGatewayCalls::sendWithCallback(arguments) => send_asset(call, arguments)?.to_vec(),
         IGatewayCalls::sendWithReference(arguments) => send_with_reference(call, arguments)?.to_vec(),
-        IGatewayCalls::getReferenceExpiry(query) => {
-            read_expiry_ms(call.journal, query.sender, query.referenceId).abi_encode()
+        IGatewayCalls::sendPayouts(arguments) => send_payouts(call, arguments.payouts).map(|()| Vec::new())?,
+        IGatewayCalls::getReferenceExpiries(query) => {
+            call.charge_gas(PRECOMPILE_CALL_GAS * query.referenceIds.len() as u64)?;
+            let expiries_ms = query.referenceIds.iter().map(|&id| read_expiry_ms(call.journal, query.sender, id));
+            Vec::from_iter(expiries_ms).abi_encode()
         }
         IGatewayCalls::sendMessage(arguments) => send_erc7786_message(call, arguments)?.to_vec(),
         IGatewayCalls::resend(arguments) => resend_message(call, arguments)?.to_vec(),
@@ -104,6 +107,20 @@ fn send_with_reference(
     Ok(id)
 }
 
+fn send_payouts(call: &mut PrecompileCall, payouts: Vec<IGateway::Payout>) -> Result<(), Failure> {
+    let get_value = |payout: &IGateway::Payout| if payout.asset.is_zero() { payout.amount } else { U256::ZERO };
+    call.require_value(payouts.iter().map(get_value).fold(U256::ZERO, U256::saturating_add))?;
+    // The intrinsic gas of a transaction includes one new key, and not one for each recipient.
+    call.is_direct = false;
+    for payout in payouts {
+        call.value = get_value(&payout);
+        let (destination, recipient, asset, amount, reference, expiry_ms) = payout.into();
+        let arguments = (destination, recipient, asset, amount, 0, 0, Bytes::new(), 0, reference, expiry_ms);
+        send_with_reference(call, arguments.into())?;
+    }
+    Ok(())
+}
+
 /// Pays the recipient of a plain `message` to this chain, as its delivery would.
 fn pay_locally(call: &mut PrecompileCall, mut message: Message, asset: Address, amount: U256) -> Result<(), Failure> {
     let Message { sender, recipient, .. } = message;
@@ -114,9 +131,8 @@ fn pay_locally(call: &mut PrecompileCall, mut message: Message, asset: Address, 
     }
     call.require_value(if asset.is_zero() { amount } else { U256::ZERO })?;
     call.charge_write(TOKEN_WRITE_GAS)?;
-    if get_balance(call.journal, asset, recipient).is_zero() {
-        call.charge_new_key(TOKEN_WRITE_GAS)?;
-    }
+    // Whether or not the recipient is new, so that another payment cannot make an estimate too low.
+    call.charge_new_key(TOKEN_WRITE_GAS)?;
     debit_balance(call.journal, asset, if asset.is_zero() { GATEWAY_ADDRESS } else { sender }, amount)?;
     credit_balance(call.journal, asset, recipient, amount);
     if !asset.is_zero() {

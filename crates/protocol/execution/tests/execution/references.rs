@@ -17,8 +17,8 @@ fn send_reference(network: &mut Network, payment: IGateway::sendCall, reference:
 }
 
 fn get_expiry_ms(network: &Network, reference: Hash) -> u64 {
-    let query = IGateway::getReferenceExpiryCall { sender: network.wallet.address(), referenceId: reference };
-    network.query_contract(A, GATEWAY_ADDRESS, query)
+    let query = IGateway::getReferenceExpiriesCall { sender: network.wallet.address(), referenceIds: vec![reference] };
+    network.query_contract(A, GATEWAY_ADDRESS, query)[0]
 }
 
 #[test]
@@ -113,6 +113,30 @@ fn a_payment_within_one_chain_is_delivered_at_once() {
         assert_eq!(decode_events::<IERC20::Transfer>(&receipt).len(), usize::from(asset == TOKEN));
         assert_eq!((network.get_balance(A, asset, RECIPIENT), receipt.sent_messages.len()), (5, 0));
     }
+}
+
+#[test]
+fn payouts_happen_together_or_not_at_all_and_take_exactly_their_value() {
+    let mut network = Network::new();
+    let expiry_ms = network.timestamp_ms + 1;
+    let mut send_payouts = |references: [u8; 4], value| {
+        let payouts = [(A, NATIVE), (B, NATIVE), (A, TOKEN), (B, TOKEN)].into_iter().zip(references).map(
+            |((chain, asset), byte)| {
+                (chain.0, RECIPIENT, derive_asset_address(asset), U256::from(byte), Hash::repeat_byte(byte), expiry_ms)
+                    .into()
+            },
+        );
+        network.execute_call(A, GATEWAY_ADDRESS, value, IGateway::sendPayoutsCall { payouts: payouts.collect() })
+    };
+    assert_eq!(get_error_name(&send_payouts([1, 2, 3, 4], 2)), "ValueMismatch");
+    assert_eq!(get_error_name(&send_payouts([1, 2, 3, 4], 4)), "ValueMismatch");
+    assert_eq!(get_error_name(&send_payouts([1, 2, 3, 1], 3)), "ReferenceUsed");
+    assert_eq!(send_payouts([1, 2, 3, 4], 3).sent_messages.len(), 2);
+    assert_eq!(get_error_name(&send_payouts([5, 6, 7, 4], 11)), "ReferenceUsed");
+    network.relay_messages(A, B);
+    let balances = [(A, NATIVE), (B, NATIVE), (A, TOKEN), (B, TOKEN)]
+        .map(|(chain, asset)| network.get_balance(chain, asset, RECIPIENT));
+    assert_eq!(balances, [1, 2, 3, 4]);
 }
 
 #[test]
