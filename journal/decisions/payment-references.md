@@ -29,3 +29,17 @@ topics, for the party on this chain and the reference. A failed delivery emits n
 An entry is one storage slot of the gateway: 64 bits of expiry, and the 192-bit id of the next entry. Taking another sender's reference needs a second preimage of 192 bits.
 
 Contracts can read the gateway's emulated code, so version 3 keeps its released bytecode, and version 4 has the new functions.
+
+## Lists of payouts
+
+A trial with the SDK's single sends took 130 ms of CPU for each payout, so 10,000 needed 22 minutes. `sendPayouts` therefore puts up to 128 rows into one
+transaction. It fails as a whole, so the rows of a failed one are sent again in batches of 12 and then alone, which isolates a bad row.
+
+10,000 payouts in two assets to three rollups, from the start until every outcome is known. Three runs on a devnet, on a busy machine:
+
+| Client | Seconds | A rerun with no local state |
+|---|---|---|
+| `interlane pay`, on the Rust SDK | 2.4, 2.4, 2.5 | Not timed |
+| TypeScript SDK, at 0.8 to 1.0 ms of CPU for each payout | 8.1, 8.8, 9.1 | 3.5 to 3.7 s |
+
+The command's first build could not parse its arguments: its file had the same field name as a flattened option, which the parser checks only in debug builds.
