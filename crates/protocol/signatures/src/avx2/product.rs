@@ -43,12 +43,21 @@ fn join_halves(low: [__m256i; 5], high: [__m256i; 5]) -> [__m512i; 5] {
 fn multiply_half(left: &[__m512i; 5], right: &[__m512i; 5], half: usize) -> [__m256i; 5] {
     let (left, right) = (convert_limbs(left, half), convert_limbs(right, half));
     let mut columns = [_mm256_setzero_si256(); 10];
-    for left_index in (0..5).rev() {
-        for right_index in (0..5).rev() {
-            add_product(&mut columns, left_index + right_index, left[left_index], right[right_index]);
-        }
+    // The compiler does not unroll a loop of this size, whose columns then stay in memory.
+    macro_rules! add_columns {
+        ($($index:literal),*) => { $(add_column::<$index>(&mut columns, &left, &right);)* };
     }
+    add_columns!(8, 7, 6, 5, 4, 3, 2, 1, 0);
     fold_columns(columns)
+}
+
+/// Adds the products of the limbs whose indexes have the sum `INDEX`.
+#[inline]
+#[target_feature(enable = "avx2,fma")]
+fn add_column<const INDEX: usize>(columns: &mut Columns, left: &[__m256d; 5], right: &[__m256d; 5]) {
+    for left_index in INDEX.saturating_sub(4)..INDEX.min(4) + 1 {
+        add_product(columns, INDEX, left[left_index], right[INDEX - left_index]);
+    }
 }
 
 #[inline(never)]
