@@ -94,13 +94,15 @@ impl JobPool {
     fn supervise_workers(self: &Arc<Self>) {
         let (mut state, now) = (self.state.lock(), Instant::now());
         let has_jobs = !state.jobs.is_empty();
+        // Beside an idle worker, a queued job waits only for the thread that was woken for it.
+        let lacks_workers = has_jobs && state.idle.is_empty();
         for worker in &mut state.workers {
             let duration = worker.busy_since.map_or(Duration::ZERO, |since| now - since);
             // Under the lock the thread is still in its job, so its id is not reused.
             if duration > DEMOTION_DELAY && !std::mem::replace(&mut worker.is_demoted, true) {
                 worker.thread.inspect(|thread| thread.set_niceness(LOWEST_NICENESS));
             }
-            worker.is_replaced |= worker.is_demoted || (has_jobs && duration > REPLACEMENT_DELAY);
+            worker.is_replaced |= worker.is_demoted || (lacks_workers && duration > REPLACEMENT_DELAY);
         }
         if state.next_id == 0 && !has_jobs {
             return;

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use futures::FutureExt;
 use interlane_execution::{ChainState, ExecutionError};
 use interlane_primitives::Height;
-use interlane_runtime::JobClass;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use interlane_runtime::{Instant, JobClass};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tracing::{debug, warn};
 
-use super::job::{ExecutionJob, HashingPolicy, ReadyInput};
+use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
 use super::{ChainDriver, Halt, PendingBlock, Progress, RETRY_DELAY};
 use crate::batches::BatchService;
 use crate::context::record_stage;
@@ -20,7 +20,7 @@ use crate::inputs::ChainInput;
 const PREFETCHED_BLOCKS: u64 = 32;
 /// One chain's running jobs that began with a preview. A job cannot be cancelled when its preview is displaced.
 const MAX_PREVIEW_JOBS: usize = 1;
-/// A preview that declares more gas is not appended to a running job, whose earlier blocks would wait for it.
+/// A preview that declares more gas is not appended to a running job, because only a job's first preview takes a permit.
 const MAX_APPENDED_PREVIEW_GAS: u64 = 50_000_000;
 /// Execution waits while a chain's finalized blocks have changed more keys than this since its last checkpoint.
 const MAX_UNPERSISTED_KEYS: usize = 1 << 20;
@@ -84,7 +84,7 @@ impl ChainDriver {
                     () = self.chain.wait_until(|progress| is_ordered(progress).then_some(())) => None,
                     permit = preview_permits.clone().acquire_owned() => permit.ok(),
                 };
-                self.start_live_job(parent.clone(), first.clone(), permit).await
+                self.run_live_job(parent.clone(), first.clone(), permit, started_at).await
             };
             // A running job outlasts the window, however long it takes. Only another input makes its result useless.
             let result = tokio::select! {
@@ -92,24 +92,7 @@ impl ChainDriver {
                 () = self.chain.wait_until(|progress| progress.inputs().contradicts(cursor).then_some(())) => return Ok(()),
                 result = run_job => result,
             };
-            let error = match result {
-                Ok(blocks) => {
-                    let (work, now) = (blocks.iter().map(|block| block.input.work).sum(), self.node.runtime.now());
-                    self.chain.update_progress_if(|progress| {
-                        progress.record_execution(work, now - started_at, now);
-                        false
-                    });
-                    let is_current = |block: &Arc<PendingBlock>| {
-                        !self.chain.read_progress().inputs().contradicts(block.input.cursor)
-                    };
-                    for block in blocks.into_iter().take_while(is_current) {
-                        record_stage("execution", block.executed_at - block.input.received_at);
-                        self.push_block(block);
-                    }
-                    return Ok(());
-                }
-                Err(error) => error,
-            };
+            let Err(error) = result else { return Ok(()) };
             tokio::select! {
                 biased;
                 () = wait_for_removal() => return Ok(()),
@@ -118,19 +101,64 @@ impl ChainDriver {
         }
     }
 
-    fn start_live_job(
+    /// Pushes the blocks of one job as it executes them, and returns early once one of them is obsolete.
+    async fn run_live_job(
         self: &Arc<Self>,
         parent: ChainState,
         first: ReadyInput,
         preview_permit: Option<OwnedSemaphorePermit>,
-    ) -> impl Future<Output = Result<Vec<Arc<PendingBlock>>, ExecutionError>> {
+        mut started_at: Instant,
+    ) -> Result<(), ExecutionError> {
         let view = ExecutionView { headers: self.node.headers.clone(), registry: self.node.get_registry() };
         let hashing = HashingPolicy::NewestBlock(self.chain.clone());
         let (job, driver) = (ExecutionJob { runtime: self.node.runtime.clone(), parent, view, hashing }, self.clone());
-        self.chain.run_job(JobClass::Execution, move || {
+        // This sender outlives the job's, whose drop would wake the task a second time.
+        let (sender, mut receiver) = mpsc::channel(MAX_JOB_BLOCKS);
+        let job_sender = sender.clone();
+        let mut job = self.chain.run_job(JobClass::Execution, move || {
             let (mut first, _permit) = (Some(first), preview_permit);
-            job.execute_blocks(|parent| first.take().or_else(|| driver.find_ready_input(parent)))
-        })
+            let find_next =
+                |parent: &ChainState| if job_sender.is_closed() { None } else { driver.find_ready_input(parent) };
+            job.stream_blocks(
+                |parent| first.take().or_else(|| find_next(parent)),
+                |block| _ = job_sender.try_send(block),
+            )
+        });
+        let mut pushed_cursor = None;
+        let last = loop {
+            let is_obsolete = |progress: &Progress| progress.inputs().contradicts(pushed_cursor?).then_some(());
+            let block: Arc<PendingBlock> = tokio::select! {
+                biased;
+                () = self.chain.wait_until(is_obsolete), if pushed_cursor.is_some() => return Ok(()),
+                Some(block) = receiver.recv() => block,
+                last = &mut job => break last?,
+            };
+            pushed_cursor = Some(block.input.cursor);
+            if !self.push_current_block(block, &mut started_at) {
+                return Ok(());
+            }
+        };
+        for block in std::iter::from_fn(|| receiver.try_recv().ok()).chain(last) {
+            if !self.push_current_block(block, &mut started_at) {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    /// Records the time since `started_at` as that of `block`, and advances it. Returns `false` for an obsolete block.
+    fn push_current_block(&self, block: Arc<PendingBlock>, started_at: &mut Instant) -> bool {
+        let (now, mut is_current) = (self.node.runtime.now(), false);
+        self.chain.update_progress_if(|progress| {
+            progress.record_execution(block.input.work, now - std::mem::replace(started_at, now), now);
+            is_current = !progress.inputs().contradicts(block.input.cursor);
+            false
+        });
+        if is_current {
+            record_stage("execution", block.executed_at - block.input.received_at);
+            self.push_block(block);
+        }
+        is_current
     }
 
     /// Returns the input after `parent`, if it needs no waiting.
