@@ -10,7 +10,9 @@ pub use tikv_jemallocator::Jemalloc as Allocator;
 /// | `narenas`, `oversize_threshold` | Few arenas, and none for large buffers, let any thread reuse freed memory |
 /// | `dirty_decay_ms` | Freed memory is returned gradually, so that the next checkpoint reuses it |
 /// | `background_thread` | No request waits while memory is returned to the system |
-const OPTIONS: &CStr = c"thp:never,narenas:4,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true";
+/// | `slab_sizes` | A block frees thousands of small objects at once, and each emptied slab costs a search and a merge |
+const OPTIONS: &CStr =
+    c"thp:never,narenas:4,oversize_threshold:0,dirty_decay_ms:20000,background_thread:true,slab_sizes:1-4096:8";
 
 /// The environment variable `_RJEM_MALLOC_CONF` overrides single options.
 // SAFETY: jemalloc declares the symbol as a weak pointer to a string that ends in a zero byte.
