@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use interlane_execution::ChainState;
+use interlane_execution::{ChainBlock, ChainState};
 use interlane_mempool::{ChainLoad, ChainSource, NodeSource};
 use interlane_primitives::{Hash, NodeId, Registry};
 use interlane_runtime::Instant;
@@ -47,6 +47,10 @@ impl ChainSource for ChainTracker {
 
     fn get_tip_state(&self) -> Option<ChainState> {
         ChainTracker::get_tip_state(self)
+    }
+
+    fn read_finalized_block(&self, number: u64) -> Option<Arc<ChainBlock>> {
+        self.get_history().ok()?.get_block(number).ok()?
     }
 
     fn measure_load(&self, now: Instant) -> ChainLoad {

@@ -161,6 +161,7 @@ impl ChainPool {
 
     /// Removes the transactions whose nonces `block` has used.
     pub fn apply_finalized(&self, block: &ChainBlock) {
+        self.record_finalized_hashes(block);
         for receipts in block.receipts.chunks(MAX_ENTRIES_PER_LOCK) {
             self.overload.apply_finalized(iter_hashes(receipts));
             self.pool.lock().apply_finalized(iter_transactions(receipts));
@@ -206,6 +207,6 @@ fn iter_transactions(receipts: &[Receipt]) -> impl DoubleEndedIterator<Item = &T
     })
 }
 
-fn iter_hashes(receipts: &[Receipt]) -> impl Iterator<Item = &Hash> {
+pub(crate) fn iter_hashes(receipts: &[Receipt]) -> impl Iterator<Item = &Hash> {
     receipts.iter().filter(|receipt| matches!(receipt.origin, Origin::Transaction(_))).map(|receipt| &receipt.hash)
 }

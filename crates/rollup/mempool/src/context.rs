@@ -6,10 +6,11 @@ use std::time::Duration;
 use interlane_network::Network;
 use interlane_primitives::Genesis;
 use interlane_runtime::Runtime;
+use parking_lot::RwLock;
 
 use crate::NodeSource;
 use crate::admission::SmallQueues;
-use crate::overload::DeferredMemory;
+use crate::overload::{DeferredMemory, FinalizedFilter};
 use crate::pool::SharedPoolState;
 use crate::submission::SubmissionQueue;
 
@@ -35,6 +36,7 @@ pub(crate) struct Context {
     pub small_queues: Arc<SmallQueues>,
     pub submissions: SubmissionQueue,
     pub deferred_memory: Arc<DeferredMemory>,
+    pub finalized_filter: RwLock<FinalizedFilter>,
     pub shared_pool_state: Arc<SharedPoolState>,
 }
 

@@ -90,6 +90,9 @@ pub enum AdmissionError {
     /// Like [`Self::Deferred`], for a call that queued nothing itself.
     #[error("is queued unchecked by an earlier call")]
     AlreadyDeferred(Hash),
+    /// Not a refusal: the admission queue is full, and the transaction's hash does not rule out that it has executed.
+    #[error("may have executed, and this node is too busy to check it: send it again later")]
+    PossiblyExecuted(Hash),
     /// The transaction is invalid in every state.
     #[error(transparent)]
     Invalid(#[from] TransactionError),
@@ -127,6 +130,7 @@ impl AdmissionError {
                 | Self::Interrupted
                 | Self::Deferred
                 | Self::AlreadyDeferred(_)
+                | Self::PossiblyExecuted(_)
                 | Self::Frozen(_)
                 | Self::NonceUsedSpeculatively(_)
                 | Self::NonceInUse { .. }

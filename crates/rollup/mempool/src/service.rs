@@ -26,6 +26,7 @@ impl Mempool {
             runtime: runtime.clone(),
             network: network.clone(),
             deferred_memory: DeferredMemory::new(config.deferred_capacity_bytes),
+            finalized_filter: RwLock::default(),
             config,
             source,
             small_queues,

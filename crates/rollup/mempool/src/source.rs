@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::BoxFuture;
-use interlane_execution::ChainState;
+use interlane_execution::{ChainBlock, ChainState};
 use interlane_primitives::{Hash, NodeId, Registry};
 use interlane_runtime::Instant;
 
@@ -38,6 +38,9 @@ pub trait ChainSource: Send + Sync {
 
     /// Returns the state after the newest executed block, whether or not the chain is ready.
     fn get_tip_state(&self) -> Option<ChainState>;
+
+    /// Returns the finalized block `number`, if the node has it. It blocks on the disk.
+    fn read_finalized_block(&self, number: u64) -> Option<Arc<ChainBlock>>;
 
     fn measure_load(&self, now: Instant) -> ChainLoad;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use interlane_execution::{AccountGroup, Allocation, ChainState, UnsignedTransaction, Wallet};
+use interlane_execution::{AccountGroup, Allocation, ChainBlock, ChainState, UnsignedTransaction, Wallet};
 use interlane_network::Network;
 use interlane_primitives::{Address, AssetIndex, Bytes, ChainId, ChainIndex, Hash, NodeId, Registry};
 use interlane_runtime::simulation::Simulation;
@@ -23,6 +23,8 @@ pub(crate) struct TestSource {
     state: ChainState,
     pub readiness: Mutex<Result<(), NotReady>>,
     pub commit_lag: Mutex<Duration>,
+    /// The finalized blocks from number 1 on.
+    pub history: Mutex<Vec<Arc<ChainBlock>>>,
 }
 
 impl NodeSource for TestSource {
@@ -58,6 +60,10 @@ impl ChainSource for TestSource {
 
     fn get_tip_state(&self) -> Option<ChainState> {
         Some(self.state.clone())
+    }
+
+    fn read_finalized_block(&self, number: u64) -> Option<Arc<ChainBlock>> {
+        self.history.lock().get(number as usize - 1).cloned()
     }
 
     fn measure_load(&self, _: Instant) -> ChainLoad {
@@ -118,7 +124,8 @@ pub(crate) fn run_configured_node(
     keys.genesis.registry.chains[1].genesis = allocation.compute_genesis().unwrap();
     let registry = Arc::new(keys.genesis.registry.clone());
     let state = ChainState::from_genesis(keys.id(), &registry, CHAIN, &allocation).unwrap();
-    let source = Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())), commit_lag: Mutex::default() });
+    let (commit_lag, history) = Default::default();
+    let source = Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())), commit_lag, history });
     let (genesis, gap_timeout) = (Arc::new(keys.genesis.clone()), Duration::from_secs(180));
     let mut config = Config {
         genesis,

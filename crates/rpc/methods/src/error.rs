@@ -104,7 +104,9 @@ impl From<AdmissionError> for RpcError {
         let code = match error {
             // A flood gets a million of these a second, so they are short and allocate nothing.
             AdmissionError::Deferred => return borrow_error(ErrorCode::TransactionUnconfirmed, "queued unchecked"),
-            AdmissionError::AlreadyDeferred(hash) => return Self::describe_unconfirmed(hash, error),
+            AdmissionError::AlreadyDeferred(hash) | AdmissionError::PossiblyExecuted(hash) => {
+                return Self::describe_unconfirmed(hash, error);
+            }
             AdmissionError::Overloaded(Overload::ClientBacklog) => {
                 return borrow_error(ErrorCode::Overloaded, "overloaded, retry later: this address has a backlog");
             }

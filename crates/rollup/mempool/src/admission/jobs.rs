@@ -62,6 +62,7 @@ impl ChainPool {
             biased;
             never = self.run_jobs() => never,
             never = self.run_refills() => never,
+            never = self.run_filter_reads() => never,
         }
     }
 

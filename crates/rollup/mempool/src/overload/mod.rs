@@ -5,6 +5,7 @@
 //! refused. Other clients of the chain are admitted as usual. See `journal/decisions/overload-by-client.md`.
 
 mod deferred;
+mod finalized;
 mod lag;
 mod refill;
 #[cfg(test)]
@@ -15,7 +16,6 @@ mod waste;
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_primitives::keccak256;
 use interlane_primitives::{Bytes, ChainIndex, Hash};
 use interlane_runtime::Instant;
 use interlane_signatures::compute_keccak_hashes;
@@ -24,6 +24,8 @@ use tokio::sync::Notify;
 
 pub(crate) use self::deferred::DeferredMemory;
 use self::deferred::{DeferredQueues, Key, derive_key};
+use self::finalized::FilterCoverage;
+pub(crate) use self::finalized::FinalizedFilter;
 use self::lag::LagController;
 pub(crate) use self::unchecked::UncheckedFields;
 use self::waste::WasteDebts;
@@ -69,13 +71,14 @@ pub(crate) struct OverloadControl {
     waste: Mutex<WasteDebts>,
     unchecked: Mutex<UncheckedState>,
     deferral_started: Notify,
+    coverage: FilterCoverage,
 }
 
 impl OverloadControl {
     pub fn new(memory: Arc<DeferredMemory>) -> Self {
-        let (lag, waste, deferral_started) = Default::default();
+        let (lag, waste, deferral_started, coverage) = Default::default();
         let (deferred, recent) = (DeferredQueues::new(memory), Generations::new(RECENT_GENERATION_LENGTH));
-        Self { lag, waste, unchecked: Mutex::new(UncheckedState { deferred, recent }), deferral_started }
+        Self { lag, waste, unchecked: Mutex::new(UncheckedState { deferred, recent }), deferral_started, coverage }
     }
 
     pub fn get_deferred_count(&self) -> usize {
@@ -110,24 +113,14 @@ impl OverloadControl {
         }
     }
 
-    /// Replaces each refusal for overload of a transaction that an earlier call has queued, and that may so execute.
-    pub fn review_refusals(&self, transactions: &[Bytes], results: &mut [AdmissionResult]) {
-        let is_refusal = |result: &AdmissionResult| matches!(result, Err(AdmissionError::Overloaded(_)));
-        if !results.iter().any(is_refusal) || !self.has_deferred() {
-            return;
-        }
-        for (raw, result) in transactions.iter().zip(results).filter(|(_, result)| is_refusal(result)) {
-            let hash = keccak256(raw);
-            if self.unchecked.lock().deferred.contains_transaction(derive_key(&hash)) {
-                *result = Err(AdmissionError::AlreadyDeferred(hash));
-            }
-        }
-    }
-
     pub fn clear_deferred(&self, memory: Arc<DeferredMemory>) {
         // They are freed after the lock is released.
         let _deferred = std::mem::replace(&mut self.unchecked.lock().deferred, DeferredQueues::new(memory));
     }
+}
+
+fn compute_hashes(transactions: &[Bytes]) -> Vec<Hash> {
+    compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|raw| &raw[..])))
 }
 
 /// What a chain can take now.
@@ -194,6 +187,29 @@ impl ChainPool {
             || self.lock_pool().get_client_gas(client) > pressure.convert_to_work(MAX_UNSENT_DURATION)
     }
 
+    /// Replaces each refusal for overload of a transaction that an earlier call has queued, and each unchecked refusal
+    /// of one that may have executed.
+    pub(crate) fn review_refusals(&self, transactions: &[Bytes], results: &mut [AdmissionResult]) {
+        let is_refusal = |result: &AdmissionResult| matches!(result, Err(AdmissionError::Overloaded(_)));
+        // A full queue refuses all transactions of a request.
+        let is_unchecked =
+            matches!(results, [Err(AdmissionError::Overloaded(Overload::AdmissionQueueFull { .. })), ..]);
+        if !is_unchecked && !(results.iter().any(is_refusal) && self.overload.has_deferred()) {
+            return;
+        }
+        let hashes = compute_hashes(transactions);
+        let may_be_finalized = if is_unchecked { self.match_finalized_hashes(&hashes) } else { Vec::new() };
+        let mut state = self.overload.unchecked.lock();
+        for (index, result) in results.iter_mut().enumerate().filter(|(_, result)| is_refusal(result)) {
+            let key = derive_key(&hashes[index]);
+            if state.deferred.contains_transaction(key) {
+                *result = Err(AdmissionError::AlreadyDeferred(hashes[index]));
+            } else if is_unchecked && (may_be_finalized[index] || state.recent.find_record(&key).is_some()) {
+                *result = Err(AdmissionError::PossiblyExecuted(hashes[index]));
+            }
+        }
+    }
+
     /// If the client has a backlog, returns the result of each of `transactions` that needs no check.
     pub(crate) fn shed_transactions(
         &self,
@@ -208,7 +224,7 @@ impl ChainPool {
         }
         // An unready node refuses by itself, so that its clients move to another one.
         self.source.get_admission_states().ok()?;
-        let hashes = compute_keccak_hashes(&Vec::from_iter(transactions.iter().map(|raw| &raw[..])));
+        let hashes = compute_hashes(transactions);
         let base_fee = self.get_price().compute_base_fee();
         let fields = Vec::from_iter(transactions.iter().map(|raw| UncheckedFields::parse(raw, base_fee)));
         // A transaction is among the recent ones before it leaves the pool, so the pool is read first.
@@ -217,6 +233,7 @@ impl ChainPool {
             let results = hashes.iter().map(|hash| pool.acknowledge_transaction(hash).then_some(Ok(*hash)));
             (Vec::from_iter(results), pool.get_lowest_fee())
         };
+        let may_be_finalized = self.match_finalized_hashes(&hashes);
         let (mut priority_count, mut refused_nonces) = (transactions.len().div_ceil(PRIORITY_DIVISOR), Vec::new());
         let mut state = self.overload.unchecked.lock();
         let had_deferred = state.deferred.get_client_count() > 0;
@@ -232,6 +249,8 @@ impl ChainPool {
                 Some(Err(AdmissionError::Deferred))
             } else if state.deferred.contains_transaction(key) {
                 Some(Err(AdmissionError::AlreadyDeferred(hashes[index])))
+            } else if may_be_finalized[index] {
+                None
             } else if priority_fee > lowest_fee && priority_count > 0 {
                 priority_count -= 1;
                 None

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use alloy_primitives::keccak256;
-use interlane_execution::UnsignedTransaction;
+use interlane_execution::{BlockHeader, ChainBlock, Origin, Receipt, Transaction, UnsignedTransaction};
 use interlane_settlement::testing::TestNetwork;
 
 use super::*;
@@ -30,6 +30,20 @@ fn sign_priority_transfer(wallet_index: u8) -> Bytes {
     create_wallet(wallet_index).sign_transaction(UnsignedTransaction { priority_fee: 1, ..create_transfer(0) })
 }
 
+fn create_block(number: u64, transactions: &[Bytes]) -> Arc<ChainBlock> {
+    let create_receipt = |raw: &Bytes| Receipt {
+        hash: keccak256(raw),
+        origin: Origin::Transaction(Transaction::recover(raw.clone(), CHAIN).unwrap().into()),
+        is_success: true,
+        gas_used: 0,
+        logs: Vec::new(),
+        revert_data: Bytes::new(),
+        sent_messages: Vec::new(),
+    };
+    let (header, receipts) = (BlockHeader { number, ..Default::default() }, transactions.iter().map(create_receipt));
+    Arc::new(ChainBlock { header, hash: Hash::ZERO, receipts: receipts.collect(), skipped: Vec::new() })
+}
+
 fn count_deferred(results: &[AdmissionResult]) -> usize {
     results.iter().filter(|result| **result == Err(AdmissionError::Deferred)).count()
 }
@@ -51,6 +65,13 @@ impl TestNode {
         *self.source.commit_lag.lock() = Duration::from_secs(1);
         self.sleep_ms(20).await;
         options
+    }
+
+    /// Records `count` further finalized hashes.
+    fn finalize_hashes(&self, count: usize) {
+        let hashes = Vec::from_iter((0..count).map(|index| keccak256(index.to_le_bytes())));
+        self.chain.overload.apply_finalized(hashes.iter());
+        hashes.iter().for_each(|hash| self.chain.context.finalized_filter.write().insert_hash(hash));
     }
 
     async fn sleep_ms(&self, duration_ms: u64) {
@@ -200,14 +221,58 @@ fn queued_bytes_are_not_refused_to_a_call_that_does_not_opt_in() {
     });
 }
 
+/// Checks that finalized bytes reach admission after `later_count` further ones, and that new bytes do not.
+fn check_old_finalized_bytes(later_count: usize) {
+    run_node(async |node| {
+        let options = node.create_waste().await;
+        let transactions = [1, 2].map(|index| sign_transfers(index, 0..1).remove(0));
+        node.chain.apply_finalized(&create_block(1, &transactions[..1]));
+        node.finalize_hashes(later_count);
+        // The test's state never advances, so admission accepts them.
+        let expected = [Ok(keccak256(&transactions[0])), REFUSAL];
+        assert_eq!(node.chain.submit_for_client(&transactions, options).await, expected, "PAY-51");
+    });
+}
+
+#[test]
+fn a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes() {
+    check_old_finalized_bytes(finalized::GENERATION_LENGTH.max(2 * RECENT_GENERATION_LENGTH));
+}
+
 #[test]
 #[should_panic(expected = "PAY-51")]
-fn a_batch_of_an_address_with_a_backlog_recognizes_old_finalized_bytes() {
+fn a_batch_of_an_address_with_a_backlog_recognizes_bytes_that_have_left_the_filter() {
+    check_old_finalized_bytes(2 * finalized::GENERATION_LENGTH);
+}
+
+#[test]
+fn bytes_from_before_the_start_or_a_snapshot_are_not_refused_unchecked() {
     run_node(async |node| {
-        let (options, transactions) = (node.create_waste().await, sign_transfers(1, 0..2));
-        let later = (0..2 * RECENT_GENERATION_LENGTH).map(|index| keccak256(index.to_le_bytes()));
-        node.chain.overload.apply_finalized(Vec::from_iter(transactions.iter().map(keccak256).chain(later)).iter());
-        assert_ne!(node.chain.submit_for_client(&transactions, options).await[0], REFUSAL, "PAY-51");
+        let (options, new) = (node.create_waste().await, sign_transfers(UNFUNDED, 0..1).remove(0));
+        for (number, wallet_index) in [(1, 1), (3, 2)] {
+            let (unread, next) = (sign_transfers(wallet_index, 0..2), create_block(number + 1, &[]));
+            node.source.history.lock().extend([create_block(number, &unread), next.clone()]);
+            node.chain.apply_finalized(&next);
+            // Everything is checked until the history has been read.
+            let results = node.chain.submit_for_client(&[unread[0].clone(), new.clone()], options).await;
+            assert!(matches!(results[..], [Ok(_), Err(AdmissionError::InsufficientFunds { .. })]), "{results:?}");
+            node.sleep_ms(100).await;
+            let results = node.chain.submit_for_client(&[unread[1].clone(), new.clone()], options).await;
+            assert_eq!(results, [Ok(keccak256(&unread[1])), REFUSAL]);
+        }
+    });
+}
+
+#[test]
+fn a_full_admission_queue_does_not_refuse_finalized_bytes() {
+    run_node(async |node| {
+        let transactions = [1, 2].map(|index| sign_transfers(index, 0..1).remove(0));
+        node.chain.apply_finalized(&create_block(1, &transactions[..1]));
+        node.finalize_hashes(2 * RECENT_GENERATION_LENGTH);
+        let _receiver = node.chain.queue_request(vec![Bytes::new(); 50_000], create_options(0, false)).unwrap();
+        let results = node.chain.submit_for_client(&transactions, create_options(1, false)).await;
+        let refusal = Overload::AdmissionQueueFull { limit: 32_768 }.into();
+        assert_eq!(results, [Err(AdmissionError::PossiblyExecuted(keccak256(&transactions[0]))), Err(refusal)]);
     });
 }
 
