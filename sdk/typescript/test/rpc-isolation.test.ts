@@ -1,10 +1,11 @@
 /** Large blocks, and clients that hold connections, on a devnet whose answers are limited to 2 MB. */
 
 import assert from "node:assert/strict";
-import { connect, type Socket } from "node:net";
+import { connect } from "node:net";
 import { join } from "node:path";
 import { test } from "node:test";
 import { keccak256 } from "viem";
+import { holdConnection } from "./support/connections.js";
 import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, openSubscription, postFrom, postJson } from "./support/rpc.js";
 import { createWallet } from "./support/wallet.js";
@@ -92,12 +93,8 @@ test("an unfinished body is refused after its timeout, and HTTP/2 is not served"
 });
 
 test("an address that holds every connection is told so, and other addresses are served", async (context) => {
-  const { hostname: host, port } = new URL(otherUrl);
-  const sockets: Socket[] = [];
-  context.after(() => sockets.forEach((socket) => socket.destroy()));
   const { error } = await waitUntil("a refusal", async () => {
-    const options = { host, port: Number(port), localAddress: "127.0.0.2" };
-    sockets.push(...Array.from({ length: 32 }, () => connect(options).on("error", () => {})));
+    while (await holdConnection(context, otherUrl, "127.0.0.2"));
     const reply = await requestChainId("127.0.0.2");
     return reply.error && reply;
   });

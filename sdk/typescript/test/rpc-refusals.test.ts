@@ -45,11 +45,14 @@ test("viem names the rate limit", async (context) => {
 });
 
 test("viem names the connection limit", async (context) => {
-  const { hostname, port } = new URL(urls[2]);
+  const { hostname, pathname, port } = new URL(urls[2]);
+  // A connection with an unfinished request is not idle.
+  const request = `POST ${pathname} HTTP/1.1\r\ncontent-type: application/json\r\ncontent-length: 9\r\n\r\n{`;
   const sockets: Socket[] = [];
   context.after(() => sockets.forEach((socket) => socket.destroy()));
   await waitUntil("a refusal", async () => {
     sockets.push(...Array.from({ length: 50 }, () => connect(Number(port), hostname).on("error", () => {})));
+    sockets.slice(-50).forEach((socket) => socket.write(request));
     return /max_connections/.test((await postFrom("127.0.0.1", urls[2], query)).error?.message);
   });
   for (const transport of createTransports(context, urls[2])) {

@@ -39,6 +39,13 @@ impl ChainState {
         let requested_gas = request.gas_limit.filter(|&limit| limit >= TRANSFER_GAS).unwrap_or(u64::MAX);
         let allowance = requested_gas.min(affordable_gas).min(MAX_TRANSACTION_GAS);
         let mut estimator = Estimator { state: self, request, registry, allowance, simulated_gas: 0, fee_gas: 0 };
+        // No lower limit exists, so a transfer needs one run instead of two.
+        if request.input.is_empty()
+            && request.to.is_some_and(|to| !self.may_have_code(to))
+            && estimator.run_scenario(Scenario::default(), TRANSFER_GAS).is_ok()
+        {
+            return Ok(TRANSFER_GAS);
+        }
         let mut estimate = estimator.find_gas_limit(Scenario::default(), 0).map_err(|error| match error {
             CallError::Halted(HaltReason::OutOfGas(_))
             | CallError::Invalid(TransactionError::GasLimitTooLow { .. }) => CallError::ExceedsAllowance(allowance),

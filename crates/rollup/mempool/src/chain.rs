@@ -13,6 +13,7 @@ use parking_lot::{Mutex, MutexGuard};
 use crate::admission::Admission;
 use crate::context::Context;
 use crate::empty_blocks::Fillers;
+use crate::ordering::OrderingWaiters;
 use crate::overload::OverloadControl;
 use crate::pool::{Pool, PoolLimits};
 use crate::price::Price;
@@ -29,6 +30,7 @@ pub struct ChainPool {
     pub(crate) source: Arc<dyn ChainSource>,
     pub(crate) admission: Admission,
     pub(crate) overload: OverloadControl,
+    pub(crate) ordering: OrderingWaiters,
     pub(crate) fillers: Fillers,
     pool: Mutex<Pool>,
     /// By number: the finalized blocks that [`Self::apply_finalized`] has not finished.
@@ -44,9 +46,9 @@ impl ChainPool {
             gap_timeout: context.config.gap_timeout,
         };
         let pool = Mutex::new(Pool::new(limits, context.shared_pool_state.clone()));
-        let (admission, fillers, finalized_blocks) = Default::default();
+        let (admission, ordering, fillers, finalized_blocks) = Default::default();
         let overload = OverloadControl::new(context.deferred_memory.clone());
-        Self { context, id, index, source, admission, overload, fillers, pool, finalized_blocks }
+        Self { context, id, index, source, admission, overload, ordering, fillers, pool, finalized_blocks }
     }
 
     /// Locks the pool for reading. Changes go through [`Self::update_pool`].
@@ -84,12 +86,15 @@ impl ChainPool {
 
     /// Returns the nonce that follows the pending state and the admitted transactions of `sender`.
     pub fn get_pending_nonce(&self, sender: Address) -> Result<u64, NotReady> {
-        let read_state_nonce = || self.get_ready_states().map(|(_, state)| state.get_account(sender).nonce);
-        let mut state_nonce = read_state_nonce()?;
+        let (_, mut state) = self.get_ready_states()?;
+        let mut state_nonce = state.get_account(sender).nonce;
         loop {
             let nonce = self.lock_pool().get_pending_nonce(&sender, state_nonce);
             // A transaction that was finalized between the two reads is in neither result.
-            if std::mem::replace(&mut state_nonce, read_state_nonce()?) >= state_nonce {
+            let earlier = std::mem::replace(&mut state, self.source.get_admission_states()?.1);
+            if earlier.block_hash() == state.block_hash()
+                || std::mem::replace(&mut state_nonce, state.get_account(sender).nonce) >= state_nonce
+            {
                 return Ok(nonce);
             }
         }

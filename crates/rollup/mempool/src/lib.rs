@@ -20,6 +20,7 @@ mod error;
 mod forwarding;
 mod generations;
 mod log;
+mod ordering;
 mod overload;
 mod pool;
 mod price;

@@ -305,7 +305,7 @@ impl Chain {
     ) -> Result<T> {
         match self.run_without_blocking(&job) {
             Some(result) => result,
-            None => self.query(job).await,
+            None => Box::pin(self.query(job)).await,
         }
     }
 

@@ -64,10 +64,12 @@ impl ClientHead {
         self.0.lock().head.is_some_and(|read| time < read.read_at + CLIENT_CACHE_DURATION)
     }
 
-    /// Returns whether the client may poll again, so that this record must outlive its connections.
-    pub fn is_active(&self, now: Instant) -> bool {
+    /// Returns whether the client may poll again, so that this record must outlive its connections. A receipt needs no
+    /// record once the finalized block, which has `head_number`, gives it all its confirmations.
+    pub fn is_active(&self, head_number: u64, now: Instant) -> bool {
         let reads = self.0.lock();
-        let times = [reads.head.map(|read| read.read_at), reads.receipt.map(|(_, time)| time)];
+        let receipt = reads.receipt.filter(|&(block_number, _)| head_number < block_number + MAX_CONFIRMATIONS);
+        let times = [reads.head.map(|read| read.read_at), receipt.map(|(_, time)| time)];
         times.into_iter().flatten().any(|time| now < time + MAX_POLL_INTERVAL)
     }
 
@@ -110,5 +112,12 @@ mod tests {
         assert!(!head.awaits_confirmation(8));
         head.record_receipt(7, start);
         assert_eq!([69, 70].map(|number| head.awaits_confirmation(number)), [true, false]);
+    }
+
+    #[test]
+    fn a_receipt_keeps_its_record_only_until_it_has_all_confirmations() {
+        let (head, now) = (ClientHead::default(), Instant::now());
+        head.record_receipt(7, now);
+        assert_eq!([7, 70, 71].map(|number| head.is_active(number, now)), [true, true, false]);
     }
 }

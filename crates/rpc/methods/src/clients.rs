@@ -1,9 +1,11 @@
 //! What the server keeps for each client: an IPv4 address or an IPv6 /64.
 
+use std::hash::BuildHasher;
 use std::net::IpAddr;
 use std::sync::Arc;
 
 use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use interlane_mempool::ClientId;
 use interlane_primitives::ChainId;
 use parking_lot::Mutex;
@@ -35,8 +37,19 @@ impl Client {
     }
 }
 
-#[derive(Default)]
-pub struct Clients(Mutex<HashMap<IpAddr, Arc<Client>>>);
+/// Each new connection needs its shard's lock, which a sweep holds for a microsecond for each client.
+const SHARD_COUNT: usize = 256;
+
+pub struct Clients {
+    shards: [Mutex<HashMap<IpAddr, Arc<Client>>>; SHARD_COUNT],
+    hasher: RandomState,
+}
+
+impl Default for Clients {
+    fn default() -> Self {
+        Self { shards: std::array::from_fn(|_| Mutex::default()), hasher: RandomState::default() }
+    }
+}
 
 impl Clients {
     pub fn get_client(&self, address: IpAddr, config: &Config) -> Arc<Client> {
@@ -50,20 +63,27 @@ impl Clients {
                 heads: Mutex::default(),
             })
         };
-        self.0.lock().entry(interlane_runtime::get_host_prefix(address)).or_insert_with(create_client).clone()
+        let prefix = interlane_runtime::get_host_prefix(address);
+        self.shards[self.hasher.hash_one(prefix) as usize % SHARD_COUNT]
+            .lock()
+            .entry(prefix)
+            .or_insert_with(create_client)
+            .clone()
     }
 
     /// Removes the clients with a full budget, no connection, no permit and no recent poll.
-    /// A filter's permit outlives its connection.
-    pub fn remove_idle_clients(&self, now: Instant) {
+    /// A filter's permit outlives its connection. `get_head_number` returns a chain's finalized block.
+    pub fn remove_idle_clients(&self, get_head_number: impl Fn(ChainId) -> u64, now: Instant) {
         let is_idle = |_: &IpAddr, client: &mut Arc<Client>| {
             Arc::strong_count(client) == 1
                 && Arc::strong_count(&client.usage) == 1
                 && client.budget.is_full(now)
-                && !client.heads.lock().values().any(|head| head.is_active(now))
+                && !client.heads.lock().iter().any(|(&chain, head)| head.is_active(get_head_number(chain), now))
         };
-        // They are freed after the lock is released.
-        let _removed = Vec::from_iter(self.0.lock().extract_if(is_idle));
+        for shard in &self.shards {
+            // They are freed after the lock is released.
+            let _removed = Vec::from_iter(shard.lock().extract_if(is_idle));
+        }
     }
 }
 
@@ -84,9 +104,9 @@ mod tests {
             counts
         };
         assert_eq!(["192.0.2.1", "192.0.2.2", "2001:db8::1", "2001:db8:0:1::1"].map(count_decisions), [[20, 2, 8]; 4]);
-        clients.remove_idle_clients(now);
+        clients.remove_idle_clients(|_| 0, now);
         assert_eq!(["::ffff:192.0.2.1", "2001:db8::2"].map(count_decisions), [[0, 0, 30]; 2]);
-        clients.remove_idle_clients(now + Duration::from_secs(5));
-        assert!(clients.0.lock().is_empty());
+        clients.remove_idle_clients(|_| 0, now + Duration::from_secs(5));
+        assert!(clients.shards.iter().all(|shard| shard.lock().is_empty()));
     }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use futures::channel::oneshot;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::error::Result;
 use crate::quota::{Quota, Usage};
@@ -23,6 +24,8 @@ struct ByteCounts {
     /// That of the client that the bytes count for.
     client_usage: Arc<Usage>,
     total: usize,
+    /// When `total` last fell to 0.
+    emptied_at: Instant,
     /// Answers that are queued for the socket.
     unsent: usize,
     sent: usize,
@@ -44,6 +47,7 @@ impl ConnectionMemory {
             counts: Mutex::new(ByteCounts {
                 client_usage,
                 total: 0,
+                emptied_at: Instant::now(),
                 unsent: 0,
                 sent: 0,
                 sent_signals: VecDeque::new(),
@@ -62,6 +66,12 @@ impl ConnectionMemory {
         self.budget.add(&usage, counts.total);
         self.budget.subtract(&counts.client_usage, counts.total);
         counts.client_usage = usage;
+    }
+
+    /// Returns since when the connection has had no request, subscription or unsent answer. Each of these holds bytes.
+    pub fn find_idle_time(&self) -> Option<Instant> {
+        let counts = self.counts.lock();
+        (counts.total == 0).then_some(counts.emptied_at)
     }
 
     /// Returns an empty reservation.
@@ -93,6 +103,9 @@ impl ConnectionMemory {
 
     fn release_bytes(&self, counts: &mut ByteCounts, byte_count: usize) {
         counts.total -= byte_count;
+        if counts.total == 0 && byte_count > 0 {
+            counts.emptied_at = Instant::now();
+        }
         self.budget.subtract(&counts.client_usage, byte_count);
     }
 

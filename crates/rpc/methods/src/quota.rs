@@ -43,7 +43,7 @@ impl Quota {
         Arc::new(Self { resource, limit, used: 0.into() })
     }
 
-    fn count_held(&self, usage: &Usage) -> usize {
+    pub fn count_held(&self, usage: &Usage) -> usize {
         usage.0[self.resource as usize].load(Ordering::Relaxed)
     }
 

@@ -202,12 +202,18 @@ impl RecentIndex {
         self.removed.extend(self.generations.drain(..).chain(self.older.drain(..)));
     }
 
-    /// Returns the findings for `hash` and the first block that they cover, if they reach block `last_number`.
-    pub fn find(&self, hash: Hash, last_number: u64) -> Option<(Findings, u64)> {
-        let first_number = self.generations.back().filter(|_| last_number < self.next_number)?.first_number;
+    /// Keeps an active index from being dropped, and returns whether it is active.
+    pub fn record_use(&self) -> bool {
         if !self.is_used.load(Ordering::Relaxed) {
             self.is_used.store(true, Ordering::Relaxed);
         }
+        !self.generations.is_empty()
+    }
+
+    /// Returns the findings for `hash` and the first block that they cover, if they reach block `last_number`.
+    pub fn find(&self, hash: Hash, last_number: u64) -> Option<(Findings, u64)> {
+        let first_number = self.generations.back().filter(|_| last_number < self.next_number)?.first_number;
+        self.record_use();
         let mut findings = Findings::default();
         for Generation { receipts, messages, .. } in &self.generations {
             findings = findings

@@ -146,11 +146,14 @@ impl View {
 
     /// Returns the summary of the finalized receipt with `hash`.
     pub fn find_summary(&self, hash: Hash) -> Result<Option<ReceiptSummary>> {
-        let recent = self.find_recent(hash);
         // Clients poll for pending transactions, whose unused nonce saves the search.
-        if !recent.0.is_complete() && self.has_unused_nonce(hash) {
+        if self.has_unused_nonce(hash) {
+            if !self.indexes.recent.read().record_use() {
+                self.find_recent(hash);
+            }
             return Ok(None);
         }
+        let recent = self.find_recent(hash);
         Ok(self.complete_findings(hash, recent)?.receipt.filter(|summary| summary.block_number <= self.number()))
     }
 

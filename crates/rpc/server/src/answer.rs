@@ -8,13 +8,13 @@ use futures::channel::oneshot;
 use interlane_rpc_methods::caller::Caller;
 use interlane_rpc_methods::error::{Result, RpcError};
 use interlane_rpc_methods::memory::{PREPAID_ENTRY_BYTES, Reservation};
-use jsonrpsee::core::server::MethodResponse;
 use jsonrpsee::types::error::{OVERSIZED_RESPONSE_CODE, reject_too_big_batch_response};
 use jsonrpsee::types::{ErrorObjectOwned, Params};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::message::{Call, Request, create_error_response, write_response};
+use crate::message::{Call, Request};
+use crate::response::Response;
 use crate::session::{LIST_SEND_METHOD, Notifications, SEND_METHOD, SYNC_SEND_METHOD, Session};
 
 /// A response up to this size is always sent, because its refusal would be about as long.
@@ -66,8 +66,8 @@ impl<'a> AnswerBudget<'a> {
     }
 
     /// Counts `response`, unless it does not fit.
-    pub fn add_response(&self, response: &MethodResponse) -> std::result::Result<(), ErrorObjectOwned> {
-        let byte_count = response.as_ref().len();
+    pub fn add_response(&self, response: &Response) -> std::result::Result<(), ErrorObjectOwned> {
+        let byte_count = response.text.len();
         if byte_count <= SMALL_RESPONSE_BYTES {
             return Ok(());
         }
@@ -86,23 +86,23 @@ impl<'a> AnswerBudget<'a> {
     }
 
     /// Returns `response`, that of `call`, or the error that replaces it.
-    pub fn accept_response(&self, call: &Call, response: MethodResponse) -> MethodResponse {
+    pub fn accept_response(&self, call: &Call, response: Response) -> Response {
         // The method has reserved its response before it admitted anything.
         if call.method == LIST_SEND_METHOD {
             return response;
         }
-        let is_oversized = response.as_error_code() == Some(OVERSIZED_RESPONSE_CODE);
-        let has_result = is_oversized || response.is_success();
+        let is_oversized = response.error_code == Some(OVERSIZED_RESPONSE_CODE);
+        let has_result = is_oversized || response.error_code.is_none();
         let is_receipt = call.method == SYNC_SEND_METHOD && has_result;
         let refusal = match self.add_response(&response) {
             Ok(()) if is_oversized => response,
             Ok(()) => return response,
             Err(_) if matches!(&*call.method, SEND_METHOD | SYNC_SEND_METHOD) && !is_receipt => return response,
-            Err(error) => create_error_response(error),
+            Err(error) => Response::from_error(error),
         };
         if is_receipt && let Ok(transaction) = Params::new(call.params).sequence().next::<Bytes>() {
             let cause = "is finalized, but its receipt exceeds a size limit";
-            return create_error_response(RpcError::describe_unconfirmed(keccak256(transaction), cause));
+            return Response::from_error(RpcError::describe_unconfirmed(keccak256(transaction), cause));
         }
         // The filter's next poll returns these changes again.
         if matches!(&*call.method, "eth_getFilterChanges" | "eth_getFilterLogs") && has_result {
@@ -111,18 +111,18 @@ impl<'a> AnswerBudget<'a> {
         refusal
     }
 
-    pub fn finish_response(self, id: &str, response: &MethodResponse) -> Answer {
-        let mut text = String::with_capacity(id.len() + response.as_ref().len());
-        write_response(&mut text, id, response);
+    pub fn finish_response(self, id: &str, response: &Response) -> Answer {
+        let mut text = String::with_capacity(id.len() + response.text.len());
+        response.write_text(&mut text, id);
         self.finish_text(text)
     }
 
-    pub fn finish_batch(self, responses: Vec<(&str, &MethodResponse)>) -> Answer {
-        let length: usize = responses.iter().map(|(id, response)| id.len() + response.as_ref().len()).sum();
+    pub fn finish_batch(self, responses: Vec<(&str, &Response)>) -> Answer {
+        let length: usize = responses.iter().map(|(id, response)| id.len() + response.text.len()).sum();
         let mut text = String::with_capacity(length + 1);
         for (id, response) in responses {
             text.push(if text.is_empty() { '[' } else { ',' });
-            write_response(&mut text, id, response);
+            response.write_text(&mut text, id);
         }
         text.push(']');
         self.finish_text(text)

@@ -14,13 +14,11 @@ use interlane_rpc_methods::budget::Decision;
 use interlane_rpc_methods::caller::Caller;
 use interlane_rpc_methods::error::{Result, RpcError};
 use interlane_rpc_methods::view::View;
-use jsonrpsee::core::server::{MethodResponse, ResponsePayload};
-use jsonrpsee::types::Id;
-use serde::Serialize;
 
 use crate::answer::{Answer, AnswerBudget};
-use crate::message::{Call, NULL_ID, Request, create_error_response};
-use crate::session::{REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
+use crate::message::{Call, NULL_ID, Request};
+use crate::response::Response;
+use crate::session::{HASH_RESPONSE_BYTES, REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
 
 /// Consecutive status queries that share one job on a query thread.
 const MAX_GROUPED_QUERIES: usize = 256;
@@ -30,7 +28,7 @@ const MAX_GROUP_BYTES: usize = 1 << 20;
 const MAX_GROUP_DURATION: Duration = Duration::from_millis(100);
 
 /// A response, after the index of its request in the batch. Equal errors of transactions share one.
-type IndexedResponse = (usize, Arc<MethodResponse>);
+type IndexedResponse = (usize, Arc<Response>);
 
 /// A call of one of the methods that clients poll.
 #[derive(Clone, Copy)]
@@ -47,7 +45,7 @@ impl StatusQuery {
             .or_else(|| call.parse_parameter("interlane_getTransactionStatus").map(Self::Transaction))
     }
 
-    fn build_response(self, view: &View) -> MethodResponse {
+    fn build_response(self, view: &View) -> Response {
         match self {
             Self::Message(id) => create_response(view.get_message_status(id)),
             Self::Transaction(hash) => create_response(view.get_transaction_status(hash)),
@@ -64,20 +62,17 @@ struct Query<'a> {
     status_query: Option<StatusQuery>,
 }
 
-fn create_response<T: Serialize + Clone>(result: Result<T>) -> MethodResponse {
-    match result {
-        Ok(value) => MethodResponse::response(Id::Null, ResponsePayload::success(value), usize::MAX),
-        Err(error) => create_error_response(error),
-    }
+fn create_response(result: Result<impl serde::Serialize>) -> Response {
+    Response::from_result(result, HASH_RESPONSE_BYTES)
 }
 
 /// Returns the responses to the first of `queries`, and to the next ones within the limits of a job.
-fn build_group(queries: Vec<StatusQuery>, build: impl Fn(StatusQuery) -> MethodResponse) -> Vec<MethodResponse> {
+fn build_group(queries: Vec<StatusQuery>, build: impl Fn(StatusQuery) -> Response) -> Vec<Response> {
     let deadline = Instant::now() + MAX_GROUP_DURATION;
     let responses = queries.into_iter().scan(0, |byte_count, query| {
         (*byte_count == 0 || (*byte_count < MAX_GROUP_BYTES && Instant::now() < deadline))
             .then(|| build(query))
-            .inspect(|response| *byte_count += response.as_ref().len())
+            .inspect(|response| *byte_count += response.text.len())
     });
     responses.collect()
 }
@@ -87,14 +82,14 @@ impl Session {
         let budget = AnswerBudget::new(self);
         // Only here, where nothing has been admitted, can the whole batch be refused.
         if let Err(error) = budget.reserve_entries(&requests) {
-            return budget.finish_response(NULL_ID, &create_error_response(error));
+            return budget.finish_response(NULL_ID, &Response::from_error(error));
         }
         let ids = Vec::from_iter(requests.iter().map(Request::id));
         let (mut responses, mut transactions, mut calls) = (Vec::with_capacity(ids.len()), Vec::new(), Vec::new());
         for (index, request) in requests.into_iter().enumerate() {
             match request {
-                Request::Invalid { error, .. } => responses.push((index, create_error_response(error).into())),
-                Request::Call(call) => match call.parse_parameter::<Bytes>(SEND_METHOD) {
+                Request::Invalid { error, .. } => responses.push((index, Response::from_error(error).into())),
+                Request::Call(call) => match call.parse_bytes(SEND_METHOD) {
                     Some(transaction) => transactions.push((index, transaction)),
                     None => calls.push((index, call)),
                 },
@@ -128,11 +123,11 @@ impl Session {
         let mut codes = Vec::from_iter(results.iter().filter_map(|result| Some(result.as_ref().err()?.0.code())));
         codes.sort_unstable();
         codes.chunk_by(PartialEq::eq).for_each(|codes| record_errors(Some(codes[0]), codes.len()));
-        let mut last_error: Option<(RpcError, Arc<MethodResponse>)> = None;
+        let mut last_error: Option<(RpcError, Arc<Response>)> = None;
         let share_response = |result: Result<Hash>| {
             let Err(error) = result else { return create_response(result).into() };
             last_error.take_if(|(known, _)| known.0 != error.0);
-            last_error.get_or_insert_with(|| (error.clone(), create_error_response(error).into())).1.clone()
+            last_error.get_or_insert_with(|| (error.clone(), Response::from_error(error).into())).1.clone()
         };
         indexes.into_iter().zip(results.into_iter().map(share_response)).collect()
     }
@@ -152,13 +147,13 @@ impl Session {
             tokio::task::consume_budget().await;
             if let Some(refusal) = budget.get_refusal() {
                 record_errors(Some(refusal.code()), 1);
-                responses.push(create_error_response(refusal));
+                responses.push(Response::from_error(refusal));
             } else if query.status_query.is_some() {
                 let group = queries[responses.len()..].iter().take(MAX_GROUPED_QUERIES);
                 let group = group.map_while(|query| query.status_query).collect();
                 for response in self.answer_status_queries(group).await {
-                    let response = budget.add_response(&response).map_or_else(create_error_response, |()| response);
-                    record_errors(response.as_error_code(), 1);
+                    let response = budget.add_response(&response).map_or_else(Response::from_error, |()| response);
+                    record_errors(response.error_code, 1);
                     responses.push(response);
                 }
             } else {
@@ -169,12 +164,12 @@ impl Session {
     }
 
     /// Returns the responses to at least the first of `queries`.
-    async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<MethodResponse> {
+    async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<Response> {
         let (start, query_count) = (Instant::now(), queries.len());
         let job = move |view: &View| Ok(build_group(queries, |query| query.build_response(view)));
         let result = self.chain.query(job).await;
         metrics::histogram!("interlane_rpc_request_seconds", "method" => "status_group").record(start.elapsed());
-        result.unwrap_or_else(|error| (0..query_count).map(|_| create_error_response(error.0.clone())).collect())
+        result.unwrap_or_else(|error| (0..query_count).map(|_| Response::from_error(error.0.clone())).collect())
     }
 }
 

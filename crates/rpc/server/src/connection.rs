@@ -10,9 +10,9 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker, ready};
 use std::time::Duration;
 
+use hyper::body::Bytes;
 use interlane_rpc_methods::Config;
 use interlane_rpc_methods::memory::ConnectionMemory;
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 use tokio::time::{Instant, Sleep, sleep};
@@ -32,6 +32,8 @@ impl PeerState for TcpStream {
 
 pub(crate) struct Connection<S> {
     stream: S,
+    /// Bytes that are read again before those of `stream`.
+    unread: Bytes,
     memory: Arc<ConnectionMemory>,
     write_timeout: Duration,
     /// Present while a write is blocked.
@@ -41,21 +43,18 @@ pub(crate) struct Connection<S> {
     /// Reset only when it fires, so that a transfer does not touch the timer.
     idle_deadline: Pin<Box<Sleep>>,
     has_timed_out: bool,
+    has_read_end: bool,
     blocked_reader: Option<Waker>,
     /// Counts the connection until it closes, including after an upgrade to WebSocket.
-    _permit: Arc<Mutex<ConnectionPermit>>,
+    _permit: Arc<ConnectionPermit>,
 }
 
 impl<S> Connection<S> {
-    pub fn new(
-        stream: S,
-        config: &Config,
-        memory: Arc<ConnectionMemory>,
-        permit: Arc<Mutex<ConnectionPermit>>,
-    ) -> Self {
+    pub fn new(stream: S, config: &Config, memory: Arc<ConnectionMemory>, permit: Arc<ConnectionPermit>) -> Self {
         let idle_timeout = Duration::from_millis(config.idle_timeout_ms.get());
         Self {
             stream,
+            unread: Bytes::new(),
             memory,
             write_timeout: Duration::from_millis(config.write_timeout_ms),
             write_deadline: None,
@@ -63,9 +62,15 @@ impl<S> Connection<S> {
             last_transfer: Instant::now(),
             idle_deadline: Box::pin(sleep(idle_timeout)),
             has_timed_out: false,
+            has_read_end: false,
             blocked_reader: None,
             _permit: permit,
         }
+    }
+
+    /// Makes `bytes` the next ones to be read.
+    pub fn rewind(&mut self, bytes: Vec<u8>) {
+        self.unread = bytes.into();
     }
 
     /// Completes once no bytes have been transferred for `idle_timeout`.
@@ -92,8 +97,16 @@ impl<S: AsyncRead + Unpin> AsyncRead for Connection<S> {
             self.blocked_reader = Some(context.waker().clone());
             return Poll::Pending;
         }
+        let space = buffer.remaining();
+        if !self.unread.is_empty() {
+            let mut unread = std::mem::take(&mut self.unread);
+            self.unread = unread.split_off(space.min(unread.len()));
+            buffer.put_slice(&unread);
+            return Poll::Ready(Ok(()));
+        }
         let result = Pin::new(&mut self.stream).poll_read(context, buffer);
         if result.is_ready() {
+            self.has_read_end = space > 0 && buffer.remaining() == space;
             self.last_transfer = Instant::now();
             return result;
         }
@@ -124,7 +137,12 @@ impl<S: AsyncWrite + PeerState + Unpin> AsyncWrite for Connection<S> {
         if self.memory.has_sent_signals() && self.stream.has_peer_closed() {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
-        let result = match Pin::new(&mut self.stream).poll_write_vectored(context, slices) {
+        // `send` passes fewer layers of the kernel than `writev`.
+        let written = match slices {
+            [bytes] => Pin::new(&mut self.stream).poll_write(context, bytes),
+            _ => Pin::new(&mut self.stream).poll_write_vectored(context, slices),
+        };
+        let result = match written {
             Poll::Ready(result) => result.inspect(|&byte_count| self.memory.release_sent_bytes(byte_count)),
             Poll::Pending => {
                 let timeout = self.write_timeout;
@@ -146,13 +164,15 @@ impl<S: AsyncWrite + PeerState + Unpin> AsyncWrite for Connection<S> {
     }
 
     fn poll_shutdown(mut self: Pin<&mut Self>, context: &mut Context) -> Poll<io::Result<()>> {
-        Pin::new(&mut self.stream).poll_shutdown(context)
+        // The close that follows has the same effect, if nothing is left to read.
+        if self.has_read_end { Poll::Ready(Ok(())) } else { Pin::new(&mut self.stream).poll_shutdown(context) }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use parking_lot::Mutex;
     use tokio::io::{AsyncReadExt, AsyncWriteExt, DuplexStream, duplex};
 
     use super::*;
@@ -178,21 +198,21 @@ mod tests {
             let (sender, signal) = futures::channel::oneshot::channel();
             memory.add_unsent_bytes(1);
             memory.signal_when_sent(vec![sender]);
-            let permit = ConnectionTable::new(1).acquire_permit(&Arc::default()).unwrap();
-            Connection::new(stream, &Config::default(), memory, Arc::new(permit.into())).write_u8(0).await.ok();
+            let permit = ConnectionTable::new(1).acquire_permit(&memory, Instant::now()).unwrap();
+            Connection::new(stream, &Config::default(), memory, permit.into()).write_u8(0).await.ok();
             assert_eq!(signal.await.is_err(), has_closed);
         }
     }
 
     fn create_connection(write_timeout: Duration, idle_timeout: Duration) -> (Connection<DuplexStream>, DuplexStream) {
         let (stream, peer) = duplex(4);
-        let permit = ConnectionTable::new(1).acquire_permit(&Arc::default()).unwrap();
+        let permit = ConnectionTable::new(1).acquire_permit(&create_memory(0), Instant::now()).unwrap();
         let config = Config {
             write_timeout_ms: write_timeout.as_millis() as u64,
             idle_timeout_ms: (idle_timeout.as_millis() as u64).try_into().unwrap(),
             ..Config::default()
         };
-        (Connection::new(stream, &config, create_memory(0), Arc::new(permit.into())), peer)
+        (Connection::new(stream, &config, create_memory(0), permit.into()), peer)
     }
 
     #[tokio::test]

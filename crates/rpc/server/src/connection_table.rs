@@ -1,141 +1,262 @@
-//! The open connections of each client. At the limit, a new client takes one from the client that has the most.
+//! The open connections. At the limit, a new one replaces the longest idle one, or one of the client that has the most.
+//!
+//! Nothing is kept in order, because connections open and close far more often than the table is full. A scan then lists
+//! the candidates for many evictions.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::cmp::Reverse;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
 
 use foldhash::HashMap;
 use interlane_rpc_methods::error::Result;
+use interlane_rpc_methods::memory::ConnectionMemory;
 use interlane_rpc_methods::quota::{Permit, Quota, Resource, Usage};
 use parking_lot::Mutex;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 /// Evicted connections that their threads have not closed yet. Each holds a file descriptor beyond the limit.
 const MAX_CLOSING_CONNECTIONS: usize = 256;
+/// A wallet sends its next request sooner, and would lose it with the connection.
+const MIN_IDLE_DURATION: Duration = Duration::from_secs(1);
+/// Some libraries do not open a WebSocket again, so it is evicted later, and after all idle HTTP connections.
+const MIN_WEBSOCKET_IDLE_DURATION: Duration = Duration::from_secs(10);
+/// Each attempt to evict pays for scanning this many entries,
+const SCANNED_ENTRIES_PER_ATTEMPT: usize = 32;
+/// beyond this many.
+const FREE_SCAN_LENGTH: usize = 512;
+const SCAN_LIFETIME: Duration = Duration::from_millis(250);
 
-/// The address of a client's [`Usage`], which its permits keep allocated.
-type ClientKey = usize;
+type EntryId = u64;
 
-fn get_key(usage: &Arc<Usage>) -> ClientKey {
-    Arc::as_ptr(usage).addr()
+struct Entry {
+    usage: Arc<Usage>,
+    memory: Arc<ConnectionMemory>,
+    is_websocket: bool,
+    eviction: CancellationToken,
+}
+
+impl Entry {
+    /// Returns since when the connection has had no call, subscription or unsent answer, if that permits its eviction.
+    fn find_idle_time(&self, now: Instant) -> Option<Instant> {
+        let min_duration = if self.is_websocket { MIN_WEBSOCKET_IDLE_DURATION } else { MIN_IDLE_DURATION };
+        self.memory.find_idle_time().filter(|&time| now >= time + min_duration)
+    }
 }
 
 #[derive(Default)]
 struct Entries {
-    /// By increasing id, and so by age. No map is empty.
-    by_client: HashMap<ClientKey, BTreeMap<u64, CancellationToken>>,
-    by_count: BTreeSet<(usize, ClientKey)>,
-    last_id: u64,
+    /// Ids increase, and so give the order of arrival.
+    by_id: HashMap<EntryId, Entry>,
+    last_id: EntryId,
     closing_count: usize,
+    /// The next victim is the last one.
+    idle_candidates: Vec<EntryId>,
+    /// Each after the number of its client's older connections. The next victim is the last one.
+    surplus_candidates: Vec<(usize, EntryId)>,
+    /// Attempts to evict that must precede the next scan.
+    scan_debt: usize,
+    /// The next scan needs no further attempts from this time on.
+    scan_expiry: Option<Instant>,
 }
 
 impl Entries {
-    fn update_client<T>(
-        &mut self,
-        key: ClientKey,
-        update: impl FnOnce(&mut BTreeMap<u64, CancellationToken>) -> T,
-    ) -> T {
-        let tokens = self.by_client.entry(key).or_default();
-        self.by_count.remove(&(tokens.len(), key));
-        let result = update(tokens);
-        if tokens.is_empty() {
-            self.by_client.remove(&key);
-        } else {
-            self.by_count.insert((tokens.len(), key));
+    fn scan_entries(&mut self, now: Instant) {
+        let (mut idle, mut owners) = (Vec::new(), Vec::with_capacity(self.by_id.len()));
+        for (&id, entry) in &self.by_id {
+            idle.extend(entry.find_idle_time(now).map(|time| Reverse((entry.is_websocket, time, id))));
+            owners.push((Arc::as_ptr(&entry.usage).addr(), id));
         }
-        result
+        idle.sort_unstable();
+        self.idle_candidates = idle.into_iter().map(|Reverse((.., id))| id).collect();
+        owners.sort_unstable();
+        let clients = owners.chunk_by(|first, second| first.0 == second.0);
+        self.surplus_candidates = clients.flat_map(|own| own.iter().map(|&(_, id)| id).enumerate().skip(1)).collect();
+        self.surplus_candidates.sort_unstable();
+        self.scan_debt = self.by_id.len().saturating_sub(FREE_SCAN_LENGTH) / SCANNED_ENTRIES_PER_ATTEMPT;
+        self.scan_expiry = Some(now + SCAN_LIFETIME);
     }
 
-    /// Closes the newest connection of the client with the most, if that keeps at least as many as `key` then has.
-    fn evict_connection(&mut self, key: ClientKey) -> Option<()> {
-        let own_count = self.by_client.get(&key).map_or(0, BTreeMap::len);
-        let &(count, largest) = self.by_count.last().filter(|_| self.closing_count < MAX_CLOSING_CONNECTIONS)?;
-        let (_, token) = (count > own_count + 1).then(|| self.update_client(largest, BTreeMap::pop_last))??;
-        metrics::counter!("interlane_rpc_evicted_connections_total").increment(1);
-        self.closing_count += 1;
-        token.cancel();
-        Some(())
+    /// A client beyond its share takes no WebSocket of another one.
+    fn find_idle_victim(&mut self, quota: &Quota, usage: &Arc<Usage>, now: Instant) -> Option<EntryId> {
+        let is_idle = |id: &EntryId| self.by_id.get(id).is_some_and(|entry| entry.find_idle_time(now).is_some());
+        while self.idle_candidates.pop_if(|id| !is_idle(id)).is_some() {}
+        let is_evictable = |&id: &EntryId| {
+            let entry = &self.by_id[&id];
+            !entry.is_websocket || quota.is_within_share(usage, 1) || Arc::ptr_eq(&entry.usage, usage)
+        };
+        let mut candidates = self.idle_candidates.iter().rev().take(SCANNED_ENTRIES_PER_ATTEMPT).copied();
+        candidates.find(|id| is_idle(id) && is_evictable(id))
+    }
+
+    /// Returns the newest connection of the client with the most, if that keeps at least as many as `usage` then has.
+    fn find_surplus_victim(&mut self, quota: &Quota, usage: &Usage) -> Option<EntryId> {
+        let is_current = |&mut (older_count, id): &mut (usize, EntryId)| {
+            self.by_id.get(&id).is_some_and(|entry| quota.count_held(&entry.usage) > older_count)
+        };
+        while self.surplus_candidates.pop_if(|candidate| !is_current(candidate)).is_some() {}
+        let &(older_count, id) = self.surplus_candidates.last()?;
+        (quota.is_within_share(usage, 1) && older_count > quota.count_held(usage)).then_some(id)
     }
 }
 
 pub(crate) struct ConnectionTable {
-    pub quota: Arc<Quota>,
+    quota: Arc<Quota>,
     entries: Mutex<Entries>,
+    /// Whether the last attempt to evict has found no idle connection.
+    lacks_idle: AtomicBool,
 }
 
 /// Counts one connection until it is dropped.
 pub(crate) struct ConnectionPermit {
     table: Arc<ConnectionTable>,
-    permit: Permit,
-    key: ClientKey,
-    id: u64,
+    permit: Mutex<Permit>,
+    id: EntryId,
     /// The connection must close once this is cancelled.
     pub eviction: CancellationToken,
 }
 
 impl ConnectionTable {
     pub fn new(limit: usize) -> Arc<Self> {
-        Arc::new(Self { quota: Quota::new(Resource::Connections, limit), entries: Mutex::default() })
+        let quota = Quota::new(Resource::Connections, limit);
+        Arc::new(Self { quota, entries: Mutex::default(), lacks_idle: false.into() })
     }
 
-    pub fn acquire_permit(self: &Arc<Self>, usage: &Arc<Usage>) -> Result<ConnectionPermit> {
-        let (mut entries, key, eviction) = (self.entries.lock(), get_key(usage), CancellationToken::new());
+    /// Counts the connection with `memory` for that memory's client.
+    pub fn acquire_permit(self: &Arc<Self>, memory: &Arc<ConnectionMemory>, now: Instant) -> Result<ConnectionPermit> {
+        let (usage, eviction) = (memory.get_client_usage(), CancellationToken::new());
+        let entries = &mut *self.entries.lock();
         let permit =
-            self.quota.acquire_permit(usage).or_else(|error| self.take_permit(&mut entries, usage).ok_or(error))?;
+            self.quota.acquire_permit(&usage).or_else(|error| self.take_permit(entries, &usage, now).ok_or(error))?;
         entries.last_id += 1;
         let id = entries.last_id;
-        entries.update_client(key, |tokens| tokens.insert(id, eviction.clone()));
-        Ok(ConnectionPermit { table: self.clone(), permit, key, id, eviction })
+        entries
+            .by_id
+            .insert(id, Entry { usage, memory: memory.clone(), is_websocket: false, eviction: eviction.clone() });
+        Ok(ConnectionPermit { table: self.clone(), permit: permit.into(), id, eviction })
     }
 
-    /// Returns the permit of another client's connection, unless the client with `usage` has its share.
-    fn take_permit(&self, entries: &mut Entries, usage: &Arc<Usage>) -> Option<Permit> {
-        self.quota.is_within_share(usage, 1).then(|| entries.evict_connection(get_key(usage)))??;
+    /// Returns whether a connection of the client with `usage` should close after its answer, to make room for others.
+    pub fn is_short_of_permits(&self, usage: &Usage) -> bool {
+        self.lacks_idle.load(Ordering::Relaxed) && self.quota.is_nearly_exhausted(usage)
+    }
+
+    /// Evicts a connection, and returns a permit in its place.
+    fn take_permit(&self, entries: &mut Entries, usage: &Arc<Usage>, now: Instant) -> Option<Permit> {
+        if entries.closing_count >= MAX_CLOSING_CONNECTIONS {
+            return None;
+        }
+        entries.scan_debt = entries.scan_debt.saturating_sub(1);
+        let mut victim = entries.find_idle_victim(&self.quota, usage, now);
+        let may_scan = entries.scan_debt == 0 || entries.scan_expiry.is_none_or(|expiry| now >= expiry);
+        if may_scan && victim.is_none_or(|id| entries.by_id[&id].is_websocket) {
+            entries.scan_entries(now);
+            victim = entries.find_idle_victim(&self.quota, usage, now);
+        }
+        self.lacks_idle.store(victim.is_none(), Ordering::Relaxed);
+        let reason = if victim.is_some() { "idle" } else { "share" };
+        let id = victim.or_else(|| entries.find_surplus_victim(&self.quota, usage))?;
+        entries.by_id.remove(&id)?.eviction.cancel();
+        entries.closing_count += 1;
+        metrics::counter!("interlane_rpc_evicted_connections_total", "reason" => reason).increment(1);
         Some(self.quota.force_permit(usage))
     }
 }
 
 impl ConnectionPermit {
     /// Counts the connection for the client with `usage` instead, unless that exceeds the limit.
-    pub fn transfer(&mut self, usage: &Arc<Usage>) -> Result<()> {
-        let (mut entries, key) = (self.table.entries.lock(), get_key(usage));
-        if let Err(error) = self.permit.transfer(usage) {
-            self.permit = self.table.take_permit(&mut entries, usage).ok_or(error)?;
+    pub fn transfer(&self, usage: &Arc<Usage>, now: Instant) -> Result<()> {
+        let (entries, mut permit) = (&mut *self.table.entries.lock(), self.permit.lock());
+        if let Err(error) = permit.transfer(usage) {
+            // Its request has not reserved any bytes yet, so it would count as idle.
+            let own = entries.by_id.remove(&self.id);
+            let taken = self.table.take_permit(entries, usage, now);
+            entries.by_id.extend(own.map(|entry| (self.id, entry)));
+            *permit = taken.ok_or(error)?;
         }
-        if let Some(token) = entries.update_client(self.key, |tokens| tokens.remove(&self.id)) {
-            entries.update_client(key, |tokens| tokens.insert(self.id, token));
+        if let Some(entry) = entries.by_id.get_mut(&self.id) {
+            entry.usage = usage.clone();
         }
-        self.key = key;
         Ok(())
+    }
+
+    pub fn record_upgrade(&self) {
+        if let Some(entry) = self.table.entries.lock().by_id.get_mut(&self.id) {
+            entry.is_websocket = true;
+        }
     }
 }
 
 impl Drop for ConnectionPermit {
     fn drop(&mut self) {
         let mut entries = self.table.entries.lock();
-        if entries.update_client(self.key, |tokens| tokens.remove(&self.id)).is_none() {
-            entries.closing_count -= 1;
-        }
+        let entry = entries.by_id.remove(&self.id);
+        entries.closing_count -= usize::from(entry.is_none());
+        // The entry is freed after the lock is released.
+        drop(entries);
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use interlane_rpc_methods::memory::Reservation;
+
     use super::*;
+
+    /// Opens a connection with a running call, which ends when its reservation is cleared.
+    fn connect(
+        table: &Arc<ConnectionTable>,
+        usage: &Arc<Usage>,
+        now: Instant,
+    ) -> Option<(ConnectionPermit, Reservation)> {
+        let memory = ConnectionMemory::new(Quota::new(Resource::BufferedBytes, 0), usage.clone());
+        let mut reservation = memory.create_reservation();
+        reservation.add_bytes(1).unwrap();
+        Some((table.acquire_permit(&memory, now).ok()?, reservation))
+    }
 
     #[test]
     fn a_new_client_is_refused_only_once_no_client_has_two_connections() {
-        let (table, mut permits) = (ConnectionTable::new(256), Vec::<ConnectionPermit>::new());
+        let (table, mut connections) = (ConnectionTable::new(256), Vec::<(ConnectionPermit, _)>::new());
         let mut connect_client = || {
             let (usage, mut count) = (Arc::default(), 0);
-            while let Ok(permit) = table.acquire_permit(&usage) {
-                permits.retain(|permit| !permit.eviction.is_cancelled());
-                permits.push(permit);
-                assert!(permits.len() <= 320);
+            while let Some(connection) = connect(&table, &usage, Instant::now()) {
+                connections.retain(|(permit, _)| !permit.eviction.is_cancelled());
+                connections.push(connection);
+                assert!(connections.len() <= 320);
                 count += 1;
             }
             count
         };
         let counts = Vec::from_iter((0..321).map(|_| connect_client()));
         assert_eq!((&counts[..2], counts[60], &counts[319..]), (&[256, 4][..], 4, &[1, 0][..]));
+    }
+
+    #[test]
+    fn each_idle_connection_makes_room_in_order_and_no_active_one_does() {
+        // Clients with one connection each fill the reserve too.
+        for (is_shared_address, expected_count) in [(true, 4_096), (false, 5_120)] {
+            let (table, shared_usage) = (ConnectionTable::new(4_096), Arc::<Usage>::default());
+            let get_usage = || if is_shared_address { shared_usage.clone() } else { Arc::default() };
+            let connect_wallet = || connect(&table, &get_usage(), Instant::now());
+            let mut connections = Vec::from_iter(std::iter::from_fn(connect_wallet));
+            assert_eq!(connections.len(), expected_count);
+            let active = connections.split_off(3_000);
+            connections[2_999].0.record_upgrade();
+            for (_, reservation) in connections.iter_mut().rev() {
+                reservation.clear();
+                std::thread::sleep(Duration::from_micros(1));
+            }
+            connections.rotate_right(1);
+            let connect_wallet = || connect(&table, &get_usage(), Instant::now() + MIN_WEBSOCKET_IDLE_DURATION);
+            let mut wallets = Vec::new();
+            while let Some((permit, _)) = connections.pop() {
+                wallets.push(connect_wallet().expect("an idle connection has caused a refusal"));
+                assert!(permit.eviction.is_cancelled());
+            }
+            assert!(connect_wallet().is_none() && table.is_short_of_permits(&shared_usage));
+            assert!(active.iter().chain(&wallets).all(|(permit, _)| !permit.eviction.is_cancelled()));
+        }
     }
 }

@@ -10,9 +10,10 @@ use interlane_rpc_methods::memory::Reservation;
 use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::{INVALID_REQUEST_CODE, reject_too_big_request};
 
-use crate::message::create_error_response;
+use crate::response::Response;
 use crate::session::Session;
 
+pub(crate) const JSON_CONTENT_TYPE: &str = "application/json; charset=utf-8";
 const MAX_DISCARDED_BYTES: usize = 64 << 20;
 
 pub(crate) type HttpRequest = hyper::Request<Incoming>;
@@ -21,23 +22,24 @@ pub(crate) type HttpResponse = hyper::Response<Full<Bytes>>;
 fn create_json_response(status: StatusCode, text: String) -> HttpResponse {
     let mut response = HttpResponse::new(text.into());
     *response.status_mut() = status;
-    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static("application/json; charset=utf-8"));
+    response.headers_mut().insert(CONTENT_TYPE, HeaderValue::from_static(JSON_CONTENT_TYPE));
     response
 }
 
 /// Refuses a whole request, none of which has run.
 pub(crate) fn create_refusal(status: StatusCode, error: impl Into<ErrorObjectOwned>) -> HttpResponse {
-    create_json_response(status, create_error_response(error).to_string())
+    create_json_response(status, Response::from_error(error).text)
 }
 
 pub(crate) fn describe_invalid_request(status: StatusCode, cause: impl ToString) -> HttpResponse {
     create_refusal(status, ErrorObjectOwned::owned(INVALID_REQUEST_CODE, cause.to_string(), None::<()>))
 }
 
-fn has_json_body(request: &HttpRequest) -> bool {
-    let content_type = request.headers().get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
-    let media_type = content_type.split(';').next().unwrap_or_default().trim();
-    ["application/json", "application/json-rpc"].iter().any(|expected| media_type.eq_ignore_ascii_case(expected))
+pub(crate) fn is_json_type(content_type: &[u8]) -> bool {
+    let media_type = content_type.split(|&byte| byte == b';').next().unwrap_or_default().trim_ascii();
+    ["application/json", "application/json-rpc"]
+        .iter()
+        .any(|expected| media_type.eq_ignore_ascii_case(expected.as_bytes()))
 }
 
 /// Reads `body`, which counts against the memory budget as it arrives.
@@ -72,20 +74,16 @@ pub(crate) async fn discard_body(body: &mut Incoming, max_bytes: usize) {
 pub(crate) async fn answer_request(session: Session, request: HttpRequest) -> HttpResponse {
     if request.method() != Method::POST {
         return describe_invalid_request(StatusCode::METHOD_NOT_ALLOWED, "the HTTP method must be POST");
-    } else if !has_json_body(&request) {
+    } else if !request.headers().get(CONTENT_TYPE).is_some_and(|value| is_json_type(value.as_bytes())) {
         return describe_invalid_request(StatusCode::UNSUPPORTED_MEDIA_TYPE, "content-type must be application/json");
     }
     let (config, mut reservation) = (session.chain.config(), session.peer.memory.create_reservation());
     let timeout_ms = config.body_timeout_ms;
     let mut incoming = request.into_body();
     let body = read_body(&mut incoming, config.max_request_bytes, &mut reservation);
-    match tokio::time::timeout(Duration::from_millis(timeout_ms.get()), body).await {
-        Ok(Ok(body)) => {
-            let answer = session.answer_message(&body, None).await;
-            let (text, sent_signals) = answer.map(|answer| (answer.text, answer.sent_signals)).unwrap_or_default();
-            session.peer.memory.signal_when_sent(sent_signals);
-            create_json_response(StatusCode::OK, text)
-        }
+    let body = tokio::time::timeout(Duration::from_millis(timeout_ms.get()), body).await;
+    match body {
+        Ok(Ok(body)) => create_json_response(StatusCode::OK, session.answer_http_message(&body).await),
         Ok(Err(refusal)) => {
             let max_bytes = MAX_DISCARDED_BYTES.max(config.max_request_bytes as usize);
             let discard = async move { discard_body(&mut incoming, max_bytes).await };

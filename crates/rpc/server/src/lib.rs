@@ -3,6 +3,7 @@
 //! jsonrpsee provides the methods' table and their subscriptions. The transports and the envelope are in this crate,
 //! so that every message has an owner from its first byte to its answer (`journal/decisions/rpc-isolation.md`).
 
+mod acceptor;
 mod answer;
 mod batch;
 mod connection;
@@ -11,8 +12,10 @@ mod frames;
 mod http;
 mod message;
 mod parameters;
+mod plain_http;
 mod proxy;
 mod refusal;
+mod response;
 mod router;
 mod session;
 #[cfg(test)]
@@ -20,15 +23,17 @@ mod test_memory;
 mod threads;
 mod websocket;
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::net::{IpAddr, SocketAddr, TcpStream};
 use std::sync::Arc;
 use std::time::Duration;
 
-use hyper::StatusCode;
-use hyper::header::{CONNECTION, HeaderValue};
+use futures::future::BoxFuture;
+use hyper::header::{CONNECTION, HeaderValue, ORIGIN};
 use hyper::server::conn::http1;
+use hyper::{Method, StatusCode};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use interlane_mempool::TransactionLog;
@@ -39,33 +44,28 @@ use interlane_rpc_methods::clients::Clients;
 use interlane_rpc_methods::error::RpcError;
 use interlane_rpc_methods::eth::FilterFiles;
 use interlane_rpc_methods::memory::ConnectionMemory;
-use interlane_rpc_methods::quota::{Quota, RESERVE_DIVISOR, Resource};
-use interlane_runtime::{Directory, Listener, Runtime, record_batched_event};
+use interlane_rpc_methods::quota::{Quota, RESERVE_DIVISOR, Resource, Usage};
+use interlane_runtime::{Directory, Listener, Runtime};
 use jsonrpsee::core::server::ConnectionId;
-use parking_lot::Mutex;
-use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
-use tower::{Layer, service_fn};
+use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::CorsLayer;
 
 use self::connection::Connection;
-use self::connection_table::{ConnectionPermit, ConnectionTable};
+use self::connection_table::ConnectionTable;
 use self::http::{HttpRequest, HttpResponse};
-use self::proxy::TrustedProxies;
+use self::proxy::{FORWARDED_HEADER, TrustedProxies};
 use self::refusal::{REFUSAL_TIMEOUT, refuse_request};
 use self::router::Router;
 use self::session::Peer;
+use self::threads::{ConnectionThreads, OpenCall};
 
-const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// File descriptors that connections leave to the node's files, its peers and refused connections.
 const RESERVED_DESCRIPTORS: u64 = 1_500;
 const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Bounds a request's head, and what a connection reads ahead of the memory budget.
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
-/// Otherwise a socket is writable only once a third of its buffer of megabytes is free, and a slow reader times out.
-const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 /// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 /// An exit waits this long for a client that reads its logs slowly.
@@ -112,6 +112,7 @@ pub async fn start(
         proxies: TrustedProxies::parse(&config.trusted_proxies)
             .map_err(|cause| io::Error::new(io::ErrorKind::InvalidInput, cause))?,
         clients: Clients::default(),
+        threads: ConnectionThreads::start(&config)?,
         connections: ConnectionTable::new(compute_connection_limit(&config)),
         refused_connections: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
@@ -119,14 +120,11 @@ pub async fn start(
     });
     let handle = RpcHandle { local_address, exit_lock: server.router.node.exit_lock.clone() };
     interlane_rpc_methods::interlane::serve_outcome_proofs(&server.router.node);
-    let executors = threads::start_connection_threads(&server.router.node.config)?;
-    // On a shared thread it would wait behind every request, and the backlog would overflow.
-    let accept_executor = threads::start_thread("accept")?;
-    let listener = {
-        let (listener, _guard) = (listener.into_std()?, accept_executor.enter());
-        TcpListener::from_std(listener)?
-    };
-    accept_executor.spawn(server.clone().accept_connections(listener, executors));
+    let (acceptor, mut index) = (server.clone(), 0);
+    acceptor::start_acceptor(listener.into_std()?, move |stream, address| {
+        acceptor.start_connection(stream, address, index);
+        index += 1;
+    })?;
     runtime.spawn(server.expire_entries());
     Ok(handle)
 }
@@ -136,14 +134,6 @@ fn compute_connection_limit(config: &Config) -> usize {
     let descriptor_limit = rustix::process::getrlimit(rustix::process::Resource::Nofile).current.unwrap_or(u64::MAX);
     let available = descriptor_limit.saturating_sub(RESERVED_DESCRIPTORS).max(descriptor_limit / 2) as usize;
     (config.max_connections.get() as usize).min(available / (RESERVE_DIVISOR + 1) * RESERVE_DIVISOR)
-}
-
-/// Adds `stream` to the current thread's poller.
-fn register_stream(stream: TcpStream) -> io::Result<tokio::net::TcpStream> {
-    // Only latency depends on it.
-    stream.set_nodelay(true).ok();
-    socket2::SockRef::from(&stream).set_tcp_notsent_lowat(MAX_UNSENT_SOCKET_BYTES)?;
-    tokio::net::TcpStream::from_std(stream)
 }
 
 /// Makes `response` the last one of its connection, unless it starts a WebSocket.
@@ -166,107 +156,130 @@ fn build_cors_layer(origins: &[String]) -> io::Result<CorsLayer> {
     Ok(CorsLayer::permissive().allow_origin(origins.iter().map(parse_origin).collect::<io::Result<Vec<_>>>()?))
 }
 
+/// Whose requests a connection carries, and where they run.
+struct Route {
+    peer: Peer,
+    /// The peer's address, if it is a trusted proxy.
+    proxy: Option<IpAddr>,
+    thread_index: usize,
+}
+
 struct Server {
     router: Router,
     cors: CorsLayer,
     proxies: TrustedProxies,
     clients: Clients,
+    threads: ConnectionThreads,
     connections: Arc<ConnectionTable>,
     refused_connections: Arc<Semaphore>,
     memory_budget: Arc<Quota>,
 }
 
 impl Server {
-    async fn accept_connections(self: Arc<Self>, listener: TcpListener, executors: Vec<Handle>) {
-        for (index, executor) in executors.iter().cycle().enumerate() {
-            match listener.accept().await.and_then(|(stream, address)| Ok((stream.into_std()?, address))) {
-                Ok((stream, address)) => self.clone().start_connection(executor, stream, address.ip(), index.into()),
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an RPC connection");
-                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
-                }
-            }
-            record_batched_event();
-        }
-    }
-
-    /// Counts `stream` before it is queued for `executor`, so that the limits bound that queue too.
-    fn start_connection(
-        self: Arc<Self>,
-        executor: &Handle,
-        stream: TcpStream,
-        address: IpAddr,
-        connection_id: ConnectionId,
-    ) {
-        let client = self.clients.get_client(address, &self.router.node.config);
+    /// Counts `stream` before it is queued for its thread, so that the limits bound that queue too.
+    fn start_connection(self: &Arc<Self>, stream: TcpStream, address: IpAddr, index: usize) {
+        let (client, now) = (self.clients.get_client(address, &self.router.node.config), Instant::now());
         let proxy = self.proxies.contains(address).then_some(address);
         // A proxy's connection counts for nobody until its first request names a client.
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
-        match self.connections.acquire_permit(&usage) {
+        let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
+        let thread_index = self.threads.select_thread(index, now.into());
+        let executor = &self.threads.executors[thread_index];
+        match self.connections.acquire_permit(&memory, now) {
             Ok(permit) => {
-                let (memory, eviction) =
-                    (ConnectionMemory::new(self.memory_budget.clone(), usage), permit.eviction.clone());
-                let peer = Peer { connection_id, client, memory, eviction };
-                // The future is large, and `spawn` would copy it several times.
-                executor.spawn(Box::pin(self.serve_connection(stream, peer, proxy, permit)));
+                let peer = Peer { connection_id: ConnectionId::from(index), client, memory, permit: permit.into() };
+                let (server, route) = (self.clone(), Route { peer, proxy, thread_index });
+                executor.spawn(async move { server.serve_connection(stream, &route).await });
             }
             Err(error) => {
                 metrics::counter!("interlane_rpc_refused_connections_total").increment(1);
                 if let Ok(permit) = self.refused_connections.clone().try_acquire_owned() {
-                    executor.spawn(self.refuse_connection(stream, error, permit.into()));
+                    executor.spawn(self.clone().refuse_connection(stream, error, permit.into()));
                 }
             }
         }
     }
 
-    async fn serve_connection(
-        self: Arc<Self>,
-        stream: TcpStream,
-        peer: Peer,
-        proxy: Option<IpAddr>,
-        permit: ConnectionPermit,
-    ) {
-        let (config, permit) = (&self.router.node.config, Arc::new(Mutex::new(permit)));
-        let Ok(stream) = register_stream(stream) else { return };
-        let connection = TokioIo::new(Connection::new(stream, config, peer.memory.clone(), permit.clone()));
-        let service = service_fn(|request| Box::pin(self.answer_request(peer.clone(), proxy, &permit, request)));
-        let served = http1::Builder::new()
-            .timer(TokioTimer::new())
-            .header_read_timeout(Duration::from_millis(config.idle_timeout_ms.get()))
-            .max_buf_size(MAX_READ_BUFFER_BYTES)
-            .serve_connection(connection, TowerToHyperService::new(self.cors.layer(service)))
-            .with_upgrades();
-        if let Some(Err(error)) = peer.eviction.run_until_cancelled(served).await {
+    async fn serve_connection(&self, stream: TcpStream, route: &Route) {
+        let (config, Peer { memory, permit, .. }) = (&self.router.node.config, &route.peer);
+        let served = std::pin::pin!(async {
+            let stream = tokio::net::TcpStream::from_std(stream)?;
+            let mut connection = Connection::new(stream, config, memory.clone(), permit.clone());
+            let Some(unserved) = self.serve_plain_requests(route, &mut connection).await? else { return Ok(()) };
+            connection.rewind(unserved);
+            Box::pin(self.serve_with_hyper(route, connection)).await.map_err(io::Error::other)
+        });
+        if let Some(Err(error)) = permit.eviction.run_until_cancelled(served).await
+            && error.kind() != io::ErrorKind::UnexpectedEof
+        {
             tracing::debug!(%error, "an RPC connection failed");
         }
     }
 
-    async fn answer_request(
+    async fn serve_with_hyper(
         &self,
-        mut peer: Peer,
-        proxy: Option<IpAddr>,
-        permit: &Mutex<ConnectionPermit>,
+        route: &Route,
+        connection: Connection<tokio::net::TcpStream>,
+    ) -> hyper::Result<()> {
+        let service = hyper::service::service_fn(|request| self.start_request(route, request));
+        http1::Builder::new()
+            .timer(TokioTimer::new())
+            .header_read_timeout(Duration::from_millis(self.router.node.config.idle_timeout_ms.get()))
+            .max_buf_size(MAX_READ_BUFFER_BYTES)
+            .serve_connection(TokioIo::new(connection), service)
+            .with_upgrades()
+            .await
+    }
+
+    /// Only a browser sends an origin, and only a browser reads the headers of CORS.
+    fn start_request<'a>(
+        &'a self,
+        route: &'a Route,
         request: HttpRequest,
-    ) -> Result<HttpResponse, Infallible> {
-        record_batched_event();
-        let transfer = proxy.map_or(Ok(()), |proxy| {
-            peer.client =
-                self.clients.get_client(self.proxies.find_client(proxy, request.headers()), &self.router.node.config);
-            peer.memory.set_client_usage(peer.client.usage.clone());
-            permit.lock().transfer(&peer.client.usage)
-        });
-        let usage = peer.client.usage.clone();
-        let response = match transfer {
-            Ok(()) => self.router.route_request(peer, request).await,
-            Err(error) => refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0, ()).await,
+    ) -> BoxFuture<'a, Result<HttpResponse, Infallible>> {
+        if request.method() == Method::POST && !request.headers().contains_key(ORIGIN) {
+            return Box::pin(self.answer_request(route, request));
+        }
+        Box::pin(self.cors.layer(service_fn(move |request| self.answer_request(route, request))).oneshot(request))
+    }
+
+    async fn answer_request(&self, route: &Route, request: HttpRequest) -> Result<HttpResponse, Infallible> {
+        let (_call, values) = (OpenCall::start(), request.headers().get_all(FORWARDED_HEADER));
+        let peer = match self.identify_peer(route, values.iter().map(HeaderValue::as_bytes)) {
+            Ok(peer) => peer,
+            Err(error) => {
+                return Ok(request_close(refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0, ()).await));
+            }
         };
-        // At the limit, no connection stays open for a request that may never come.
-        Ok(if self.connections.quota.is_nearly_exhausted(&usage) { request_close(response) } else { response })
+        let usage = peer.client.usage.clone();
+        let response = self.router.route_request(peer, request, &self.threads).await;
+        Ok(if self.should_close(route, &usage, Instant::now()) { request_close(response) } else { response })
+    }
+
+    /// Returns the peer of one request. A proxy's connection then counts for the client in `forwarded_values`.
+    fn identify_peer<'a>(
+        &self,
+        route: &Route,
+        forwarded_values: impl DoubleEndedIterator<Item = &'a [u8]>,
+    ) -> Result<Peer, RpcError> {
+        let mut peer = route.peer.clone();
+        if let Some(proxy) = route.proxy {
+            let address = self.proxies.find_client(proxy, forwarded_values);
+            peer.client = self.clients.get_client(address, &self.router.node.config);
+            peer.memory.set_client_usage(peer.client.usage.clone());
+            peer.permit.transfer(&peer.client.usage, Instant::now())?;
+        }
+        Ok(peer)
+    }
+
+    /// Returns whether the response that is ready now should be the last one of its connection.
+    fn should_close(&self, route: &Route, usage: &Usage, now: Instant) -> bool {
+        self.threads.record_request(route.thread_index, now.into()) || self.connections.is_short_of_permits(usage)
     }
 
     /// Answers the first request of `stream` with `error`.
     async fn refuse_connection(self: Arc<Self>, stream: TcpStream, error: RpcError, permit: Arc<OwnedSemaphorePermit>) {
-        let Ok(stream) = register_stream(stream) else { return };
+        let Ok(stream) = tokio::net::TcpStream::from_std(stream) else { return };
         let service = service_fn(|request| {
             let response = refuse_request(request, StatusCode::SERVICE_UNAVAILABLE, error.0.clone(), permit.clone());
             async { Ok::<_, Infallible>(request_close(response.await)) }
@@ -284,31 +297,12 @@ impl Server {
             let server = self.clone();
             let remove_expired = move || {
                 server.router.node.list_chains().iter().for_each(Chain::remove_expired_entries);
-                server.clients.remove_idle_clients(Instant::now());
+                let handles = server.router.node.rollup.list_chains().into_iter();
+                let numbers =
+                    BTreeMap::from_iter(handles.map(|chain| (chain.id(), *chain.subscribe_finalized().borrow())));
+                server.clients.remove_idle_clients(|id| numbers.get(&id).copied().unwrap_or(0), Instant::now());
             };
             self.router.node.runtime.run_blocking(remove_expired).await;
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use tokio::io::AsyncReadExt;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_blocked_socket_is_writable_after_a_short_read() {
-        let (listener, socket) =
-            (TcpListener::bind("127.0.0.1:0").await.unwrap(), tokio::net::TcpSocket::new_v4().unwrap());
-        socket.set_recv_buffer_size(128 << 10).unwrap();
-        let mut peer = socket.connect(listener.local_addr().unwrap()).await.unwrap();
-        let stream = register_stream(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
-        let mut sent_bytes = 0;
-        while tokio::time::timeout(Duration::from_millis(500), stream.writable()).await.is_ok() {
-            sent_bytes += stream.try_write(&[0; 4096]).unwrap_or(0);
-        }
-        peer.read_exact(&mut vec![0; sent_bytes.min(512 << 10)]).await.unwrap();
-        tokio::time::timeout(Duration::from_secs(30), stream.writable()).await.expect("it is still blocked").unwrap();
     }
 }

@@ -2,18 +2,20 @@
 
 use std::borrow::Cow;
 use std::fmt;
+use std::marker::PhantomData;
 
-use jsonrpsee::core::server::MethodResponse;
+use alloy_primitives::Bytes;
+use jsonrpsee::types::ErrorObjectOwned;
 use jsonrpsee::types::error::{INVALID_REQUEST_CODE, PARSE_ERROR_CODE, reject_too_big_batch_request};
-use jsonrpsee::types::{ErrorObjectOwned, Id};
+use serde::de::value::MapAccessDeserializer;
 use serde::de::{DeserializeOwned, IgnoredAny, MapAccess, SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
+use crate::response::Response;
+
 /// A refusal repeats the id and is outside the memory budget.
 const MAX_ID_BYTES: usize = 1024;
-/// How jsonrpsee begins a response with a null id, up to that id.
-const RESPONSE_PREFIX: &str = r#"{"jsonrpc":"2.0","id":"#;
 pub(crate) const NULL_ID: &str = "null";
 
 /// A well-formed request with an id.
@@ -28,6 +30,16 @@ impl Call<'_> {
     pub fn parse_parameter<T: DeserializeOwned>(&self, method: &str) -> Option<T> {
         let params = self.params.filter(|_| self.method == method)?;
         serde_json::from_str::<(T,)>(params).ok().map(|(parameter,)| parameter)
+    }
+
+    /// Like [`Self::parse_parameter`], for bytes. Libraries write them without spaces or escapes, which saves a scan.
+    pub fn parse_bytes(&self, method: &str) -> Option<Bytes> {
+        let digits = self
+            .params
+            .filter(|_| self.method == method)?
+            .strip_prefix("[\"")
+            .and_then(|rest| rest.strip_suffix("\"]"));
+        digits.and_then(|digits| digits.parse().ok()).or_else(|| self.parse_parameter(method))
     }
 }
 
@@ -67,6 +79,29 @@ struct Envelope<'a> {
     params: Option<&'a RawValue>,
 }
 
+/// An [`Envelope`] that is an object. serde would also read a struct from an array.
+struct Object<'a>(Envelope<'a>);
+
+impl<'de> Deserialize<'de> for Object<'de> {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(ObjectVisitor)
+    }
+}
+
+struct ObjectVisitor;
+
+impl<'de> Visitor<'de> for ObjectVisitor {
+    type Value = Object<'de>;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        formatter.write_str("a request")
+    }
+
+    fn visit_map<A: MapAccess<'de>>(self, members: A) -> Result<Self::Value, A::Error> {
+        Envelope::deserialize(MapAccessDeserializer::new(members)).map(Object)
+    }
+}
+
 #[derive(Deserialize)]
 struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
 
@@ -85,6 +120,10 @@ fn parse_request(text: &str) -> Option<Request<'_>> {
         Err(error) if !error.is_data() => return Some(describe_syntax_error(error)),
         _ => return Some(Request::describe_defect(NULL_ID, "expected an object without duplicate members")),
     };
+    check_envelope(envelope)
+}
+
+fn check_envelope(envelope: Envelope<'_>) -> Option<Request<'_>> {
     let id = envelope.id.map_or(NULL_ID, RawValue::get);
     Some(if id.starts_with(['{', '[', 't', 'f']) || id.len() > MAX_ID_BYTES {
         Request::describe_defect(NULL_ID, format!("id must be a number or a string of at most {MAX_ID_BYTES} bytes"))
@@ -103,12 +142,13 @@ fn describe_syntax_error(cause: impl fmt::Display) -> Request<'static> {
 }
 
 /// Keeps one entry more than `max_entries`, so that an overlong batch takes no further memory.
-struct BatchVisitor {
+struct BatchVisitor<T> {
     max_entries: usize,
+    entry_type: PhantomData<T>,
 }
 
-impl<'de> Visitor<'de> for BatchVisitor {
-    type Value = Vec<&'de RawValue>;
+impl<'de, T: Deserialize<'de>> Visitor<'de> for BatchVisitor<T> {
+    type Value = Vec<T>;
 
     fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         formatter.write_str("an array of requests")
@@ -127,6 +167,12 @@ impl<'de> Visitor<'de> for BatchVisitor {
     }
 }
 
+fn parse_batch<'a, T: Deserialize<'a>>(text: &'a str, max_entries: usize) -> serde_json::Result<Vec<T>> {
+    let mut parser = serde_json::Deserializer::from_str(text);
+    let entries = parser.deserialize_seq(BatchVisitor { max_entries, entry_type: PhantomData })?;
+    parser.end().map(|()| entries)
+}
+
 pub(crate) fn parse_message(bytes: &[u8], max_entries: usize) -> Message<'_> {
     let text = match std::str::from_utf8(bytes) {
         Ok(text) => text.trim_ascii_start(),
@@ -135,9 +181,13 @@ pub(crate) fn parse_message(bytes: &[u8], max_entries: usize) -> Message<'_> {
     if !text.starts_with('[') {
         return Message::Single(parse_request(text));
     }
-    let mut parser = serde_json::Deserializer::from_str(text);
-    let entries = parser.deserialize_seq(BatchVisitor { max_entries });
-    Message::Single(Some(match entries.and_then(|entries| parser.end().map(|()| entries)) {
+    if let Ok(entries) = parse_batch::<Object>(text, max_entries)
+        && (1..=max_entries).contains(&entries.len())
+    {
+        return Message::Batch(entries.into_iter().filter_map(|Object(envelope)| check_envelope(envelope)).collect());
+    }
+    // A second pass gives each malformed entry an error of its own.
+    Message::Single(Some(match parse_batch::<&RawValue>(text, max_entries) {
         Err(error) => describe_syntax_error(error),
         Ok(entries) if entries.is_empty() => Request::describe_defect(NULL_ID, "the batch is empty"),
         Ok(entries) if entries.len() > max_entries => {
@@ -147,16 +197,6 @@ pub(crate) fn parse_message(bytes: &[u8], max_entries: usize) -> Message<'_> {
             return Message::Batch(entries.into_iter().filter_map(|entry| parse_request(entry.get())).collect());
         }
     }))
-}
-
-pub(crate) fn create_error_response(error: impl Into<ErrorObjectOwned>) -> MethodResponse {
-    MethodResponse::error(Id::Null, error.into())
-}
-
-/// Appends `response`, whose own id is null, with `id`.
-pub(crate) fn write_response(output: &mut String, id: &str, response: &MethodResponse) {
-    let payload = &response.as_ref()[RESPONSE_PREFIX.len() + NULL_ID.len()..];
-    output.extend([RESPONSE_PREFIX, id, payload]);
 }
 
 /// Stores the first `id` member of an object, whose later members may be cut off.
@@ -185,15 +225,14 @@ impl<'de> Visitor<'de> for IdVisitor<'_, 'de> {
 pub(crate) fn format_refusal(prefix: &[u8], error: ErrorObjectOwned) -> String {
     let (mut id, mut output) = (NULL_ID, String::new());
     serde_json::Deserializer::from_slice(prefix).deserialize_map(IdVisitor(&mut id)).ok();
-    write_response(&mut output, id, &create_error_response(error));
+    Response::from_error(error).write_text(&mut output, id);
     output
 }
 
 #[cfg(test)]
 mod tests {
-    use jsonrpsee::core::server::ResponsePayload;
-
     use super::*;
+    use crate::response::RESPONSE_PREFIX;
 
     /// Returns the id and the error code of each request.
     fn parse_entries(text: &str) -> Vec<(&str, Option<i32>)> {
@@ -214,7 +253,7 @@ mod tests {
             let request = format!(r#" {{"jsonrpc": "2.0", "id": {id}, "method": "eth_chainId"}}"#);
             assert_eq!(parse_entries(&request), [(id, None)]);
             let mut output = String::new();
-            write_response(&mut output, id, &MethodResponse::response(Id::Null, ResponsePayload::success(7), 100));
+            Response::from_json("7").write_text(&mut output, id);
             assert_eq!(output, format!(r#"{{"jsonrpc":"2.0","id":{id},"result":7}}"#));
         }
     }

@@ -23,7 +23,8 @@ pub(crate) fn check_parameters(parameters: &str, is_retained: bool) -> Result<()
     Err(RpcError::new(ErrorCode::InvalidParameters, message))
 }
 
-/// Returns what a subscription reserves for `parameters`, which it keeps both as text and parsed.
+/// Returns what a subscription reserves for `parameters`, which it keeps both as text and parsed. It is never 0, so
+/// its connection does not count as idle.
 pub(crate) fn estimate_retained_bytes(parameters: &str) -> usize {
-    2 * parameters.len().saturating_sub(UNCOUNTED_BYTES)
+    1 + 2 * parameters.len().saturating_sub(UNCOUNTED_BYTES)
 }

@@ -2,8 +2,9 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use hyper::HeaderMap;
 use ipnet::IpNet;
+
+pub(crate) const FORWARDED_HEADER: &str = "x-forwarded-for";
 
 /// The networks of `trusted_proxies`.
 pub(crate) struct TrustedProxies(Vec<IpNet>);
@@ -24,9 +25,8 @@ impl TrustedProxies {
     }
 
     /// Returns the last address of `X-Forwarded-For` that is no trusted proxy. A client can forge the earlier ones.
-    pub fn find_client(&self, proxy: IpAddr, headers: &HeaderMap) -> IpAddr {
-        let values = headers.get_all("x-forwarded-for").iter().rev();
-        let entries = values.flat_map(|value| value.as_bytes().rsplit(|&byte| byte == b','));
+    pub fn find_client<'a>(&self, proxy: IpAddr, values: impl DoubleEndedIterator<Item = &'a [u8]>) -> IpAddr {
+        let entries = values.rev().flat_map(|value| value.rsplit(|&byte| byte == b','));
         let parse_address = |entry| {
             let entry = std::str::from_utf8(entry).ok()?.trim();
             entry.parse().ok().or_else(|| entry.parse::<SocketAddr>().ok().map(|address| address.ip()))
@@ -57,11 +57,8 @@ mod tests {
             (&["192.0.2.9, unknown"], "10.0.0.1"),
             (&["10.0.0.7"], "10.0.0.7"),
         ] {
-            let mut headers = HeaderMap::new();
-            for value in values {
-                headers.append("x-forwarded-for", value.parse().unwrap());
-            }
-            assert_eq!(proxies.find_client("10.0.0.1".parse().unwrap(), &headers).to_string(), expected, "{values:?}");
+            let headers = values.iter().map(|value: &&str| value.as_bytes());
+            assert_eq!(proxies.find_client("10.0.0.1".parse().unwrap(), headers).to_string(), expected, "{values:?}");
         }
         assert!(proxies.contains("::ffff:10.0.0.1".parse().unwrap()));
         assert!(TrustedProxies::parse(&["proxy".into()]).err().unwrap().contains("\"proxy\""));

@@ -18,6 +18,7 @@ use soketto::handshake::http::is_upgrade_request;
 use crate::http::{self, HttpRequest, HttpResponse};
 use crate::refusal::refuse_request;
 use crate::session::{Peer, Session};
+use crate::threads::ConnectionThreads;
 use crate::websocket;
 
 pub(crate) struct Router {
@@ -31,19 +32,23 @@ impl Router {
         Self { node: Arc::new(node), methods: RwLock::default() }
     }
 
-    pub async fn route_request(&self, peer: Peer, request: HttpRequest) -> HttpResponse {
-        let path = percent_decode_str(request.uri().path().trim_matches('/')).decode_utf8_lossy();
-        let session = match self.find_route(&path) {
-            Ok((chain, methods)) => Session::new(peer, chain, methods),
-            Err(error) => return refuse_request(request, StatusCode::NOT_FOUND, error.0, ()).await,
+    pub async fn route_request(&self, peer: Peer, request: HttpRequest, threads: &ConnectionThreads) -> HttpResponse {
+        let session = match self.open_session(peer, request.uri().path()) {
+            Ok(session) => session,
+            Err(error) => return Box::pin(refuse_request(request, StatusCode::NOT_FOUND, error.0, ())).await,
         };
         if !is_upgrade_request(&request) {
             http::answer_request(session, request).await
         } else if self.has_allowed_origin(&request) {
-            websocket::upgrade_connection(session, request)
+            websocket::upgrade_connection(session, request, threads.select_websocket_executor())
         } else {
             http::describe_invalid_request(StatusCode::FORBIDDEN, "the request's origin is not in cors_origins")
         }
+    }
+
+    pub fn open_session(&self, peer: Peer, path: &str) -> Result<Session> {
+        let (chain, methods) = self.find_route(&percent_decode_str(path.trim_matches('/')).decode_utf8_lossy())?;
+        Ok(Session::new(peer, chain, methods))
     }
 
     /// Browsers apply no CORS check to a WebSocket. Other clients need not send an origin.

@@ -11,25 +11,33 @@ use interlane_rpc_methods::memory::{ConnectionMemory, Reservation};
 use interlane_rpc_types::ErrorCode;
 use jsonrpsee::Extensions;
 use jsonrpsee::core::server::{
-    BoundedSubscriptions, ConnectionId, MethodCallback, MethodResponse, MethodSink, Methods, SubscriptionMethod,
-    SubscriptionState,
+    BoundedSubscriptions, ConnectionId, MethodCallback, MethodSink, Methods, SubscriptionMethod, SubscriptionState,
 };
 use jsonrpsee::core::traits::IdProvider;
-use jsonrpsee::types::error::{METHOD_NOT_FOUND_CODE, reject_too_many_subscriptions};
+use jsonrpsee::types::error::{
+    METHOD_NOT_FOUND_CODE, OVERSIZED_RESPONSE_CODE, OVERSIZED_RESPONSE_MSG, reject_too_many_subscriptions,
+};
 use jsonrpsee::types::{ErrorObjectOwned, Id, Params, SubscriptionId};
 use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
-use tokio_util::sync::CancellationToken;
 
 use crate::answer::{Answer, AnswerBudget};
-use crate::message::{Call, Message, Request, create_error_response, parse_message};
+use crate::connection_table::ConnectionPermit;
+use crate::message::{Call, Message, Request, parse_message};
 use crate::parameters::{check_parameters, estimate_retained_bytes};
+use crate::response::Response;
 
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const SEND_METHOD: &str = "eth_sendRawTransaction";
 pub(crate) const SYNC_SEND_METHOD: &str = "eth_sendRawTransactionSync";
 pub(crate) const LIST_SEND_METHOD: &str = "interlane_sendRawTransactions";
+
+const FILL_METHOD: &str = "eth_fillTransaction";
+const RECEIPT_METHOD: &str = "eth_getTransactionReceipt";
+pub(crate) const HASH_RESPONSE_BYTES: usize = 128;
+/// Fits a filled token transfer.
+const FILL_RESPONSE_BYTES: usize = 1024;
 
 /// The notifications of one subscription. Dropping it ends the subscription.
 pub(crate) struct Notifications {
@@ -54,8 +62,7 @@ pub(crate) struct Peer {
     pub connection_id: ConnectionId,
     pub client: Arc<Client>,
     pub memory: Arc<ConnectionMemory>,
-    /// Cancelled when another client takes the connection's permit.
-    pub eviction: CancellationToken,
+    pub permit: Arc<ConnectionPermit>,
 }
 
 /// One HTTP request, or one WebSocket connection.
@@ -75,8 +82,8 @@ pub(crate) fn record_errors(code: Option<i32>, count: usize) {
     }
 }
 
-fn describe_unavailable_method(message: &str) -> MethodResponse {
-    create_error_response(ErrorObjectOwned::owned(METHOD_NOT_FOUND_CODE, message, None::<()>))
+fn describe_unavailable_method(message: &str) -> Response {
+    Response::from_error(ErrorObjectOwned::owned(METHOD_NOT_FOUND_CODE, message, None::<()>))
 }
 
 impl Session {
@@ -93,7 +100,7 @@ impl Session {
     pub async fn answer_message(&self, bytes: &[u8], call_permit: Option<OwnedSemaphorePermit>) -> Option<Answer> {
         let caller =
             Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
-        let answer = caller.clone().run_call(async {
+        let answer = std::pin::pin!(async {
             self.chain.node().transaction_log.wait_for_restored_pool(self.chain.id()).await;
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
                 Message::Single(request) => Some(self.answer_request(request?).await),
@@ -101,20 +108,27 @@ impl Session {
                 Message::Batch(requests) => Some(Box::pin(self.answer_batch(requests)).await),
             }
         });
-        let answer = answer.await;
+        let answer = caller.clone().run_call(answer).await;
         // A subscription keeps its caller.
         caller.release_call_permit();
         answer
     }
 
+    /// Returns the body of the response to the HTTP request with `body`.
+    pub async fn answer_http_message(&self, body: &[u8]) -> String {
+        let Some(answer) = self.answer_message(body, None).await else { return String::new() };
+        self.peer.memory.signal_when_sent(answer.sent_signals);
+        answer.text
+    }
+
     async fn answer_request(&self, request: Request<'_>) -> Answer {
         let (id, budget) = (request.id(), AnswerBudget::new(self));
         let response = match request {
-            Request::Invalid { error, .. } => create_error_response(error),
+            Request::Invalid { error, .. } => Response::from_error(error),
             Request::Call(call) => {
                 let decision = self.check_rate(&call);
                 if decision == Decision::RefuseAfterDelay {
-                    tokio::time::sleep(REFUSAL_DELAY).await;
+                    Box::pin(tokio::time::sleep(REFUSAL_DELAY)).await;
                 }
                 self.answer_call(&call, decision, &budget).await
             }
@@ -140,12 +154,7 @@ impl Session {
         }
     }
 
-    pub(crate) async fn answer_call(
-        &self,
-        call: &Call<'_>,
-        decision: Decision,
-        budget: &AnswerBudget<'_>,
-    ) -> MethodResponse {
+    pub(crate) async fn answer_call(&self, call: &Call<'_>, decision: Decision, budget: &AnswerBudget<'_>) -> Response {
         let response = if decision == Decision::Answer {
             // Only registered names become labels, so that clients cannot create metrics.
             let (start, method) = (Instant::now(), self.methods.method_with_name(&call.method));
@@ -160,21 +169,29 @@ impl Session {
         } else {
             let limit = self.chain.config().max_queries_per_second;
             let message = format!("rate limit exceeded, retry later: a client address may send {limit} queries/s");
-            create_error_response(ErrorCode::Overloaded.with_message(message))
+            Response::from_error(ErrorCode::Overloaded.with_message(message))
         };
-        record_errors(response.as_error_code(), 1);
+        record_errors(response.error_code, 1);
         response
     }
 
-    async fn run_method(
-        &self,
-        callback: &MethodCallback,
-        call: &Call<'_>,
-        budget: &AnswerBudget<'_>,
-    ) -> MethodResponse {
+    async fn run_method(&self, callback: &MethodCallback, call: &Call<'_>, budget: &AnswerBudget<'_>) -> Response {
         let is_retained = matches!(callback, MethodCallback::Subscription(_)) || call.method == "eth_newFilter";
         if let Err(error) = check_parameters(call.params.unwrap_or_default(), is_retained) {
-            return create_error_response(error);
+            return Response::from_error(error);
+        }
+        if let Some(response) = self.run_wallet_method(call).await {
+            let limit = self.chain.config().max_response_bytes;
+            let describe_excess = || {
+                let data = format!("Exceeded max limit of {limit}");
+                Response::from_error(ErrorObjectOwned::owned(
+                    OVERSIZED_RESPONSE_CODE,
+                    OVERSIZED_RESPONSE_MSG,
+                    Some(data),
+                ))
+            };
+            let fits = response.error_code.is_some() || response.text.len() <= limit as usize;
+            return if fits { response } else { describe_excess() };
         }
         let params = Params::new(call.params);
         let connection_id = self.peer.connection_id;
@@ -182,18 +199,38 @@ impl Session {
         let max_bytes = if call.method == LIST_SEND_METHOD { u32::MAX } else { self.chain.config().max_response_bytes };
         let max_bytes = max_bytes as usize;
         match (callback, &self.subscriptions) {
-            (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()),
+            (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()).into(),
             (MethodCallback::Async(method), _) => {
-                method(Id::Null, params.into_owned(), connection_id, max_bytes, Extensions::new()).await
+                method(Id::Null, params.into_owned(), connection_id, max_bytes, Extensions::new()).await.into()
             }
             (MethodCallback::Subscription(method), Some(subscriptions)) => {
-                self.start_subscription(method, params, subscriptions, budget).await
+                Box::pin(self.start_subscription(method, params, subscriptions, budget)).await
             }
             (MethodCallback::Unsubscription(method), Some(_)) => {
-                method(Id::Null, params, connection_id, max_bytes, Extensions::new())
+                method(Id::Null, params, connection_id, max_bytes, Extensions::new()).into()
             }
             (_, None) => describe_unavailable_method("notifications not supported over HTTP: subscribe over WebSocket"),
         }
+    }
+
+    /// Answers a well-formed call of the three that make a payment. jsonrpsee's table has the same methods, behind two
+    /// boxed futures and two further copies of the response.
+    async fn run_wallet_method(&self, call: &Call<'_>) -> Option<Response> {
+        Some(match &*call.method {
+            FILL_METHOD => {
+                let filling = Box::pin(self.chain.fill_request(call.parse_parameter(FILL_METHOD)?));
+                Response::from_result(filling.await, FILL_RESPONSE_BYTES)
+            }
+            SEND_METHOD => {
+                let transaction = call.parse_bytes(SEND_METHOD)?.0;
+                Response::from_result(self.chain.submit_transaction(transaction).await, HASH_RESPONSE_BYTES)
+            }
+            RECEIPT_METHOD => match self.chain.get_imminent_receipt(call.parse_parameter(RECEIPT_METHOD)?).await {
+                Ok(receipt) => Response::from_json(receipt.as_deref().unwrap_or("null")),
+                Err(error) => Response::from_error(error),
+            },
+            _ => return None,
+        })
     }
 
     async fn start_subscription(
@@ -202,21 +239,21 @@ impl Session {
         params: Params<'_>,
         subscriptions: &BoundedSubscriptions,
         budget: &AnswerBudget<'_>,
-    ) -> MethodResponse {
+    ) -> Response {
         let Some(subscription_permit) = subscriptions.acquire() else {
-            return create_error_response(reject_too_many_subscriptions(subscriptions.max()));
+            return Response::from_error(reject_too_many_subscriptions(subscriptions.max()));
         };
         let mut reservation = self.peer.memory.create_reservation();
         if let Err(error) = reservation.add_bytes(estimate_retained_bytes(params.as_str().unwrap_or_default())) {
-            return create_error_response(error);
+            return Response::from_error(error);
         }
         let (mut extensions, (sender, mut notifications)) = (Extensions::new(), mpsc::channel(1));
         extensions.insert(Caller::get_current());
         let state =
             SubscriptionState { conn_id: self.peer.connection_id, id_provider: &HexadecimalIds, subscription_permit };
         let response = method(Id::Null, params, MethodSink::new(sender), state, extensions);
-        let response = response.await;
-        if response.is_success() {
+        let response = Response::from(response.await);
+        if response.error_code.is_none() {
             // jsonrpsee sends a copy of the response before the first notification.
             notifications.recv().await;
             budget.add_subscription(Notifications { receiver: notifications, _reservation: reservation });

@@ -13,6 +13,7 @@ use interlane_rpc_methods::memory::Reservation;
 use soketto::connection::Error;
 use soketto::handshake::http::Server;
 use soketto::{Incoming, Receiver, Sender};
+use tokio::runtime::Handle;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{Instant, interval_at};
 
@@ -33,14 +34,15 @@ type Stream = BufReader<BufWriter<TrackedStream<TokioIo<Upgraded>>>>;
 type OutgoingMessage = (String, Vec<oneshot::Sender<()>>);
 type Outgoing = mpsc::Sender<OutgoingMessage>;
 
-/// Answers the handshake `request`, and serves the connection once it is upgraded.
-pub(crate) fn upgrade_connection(session: Session, request: HttpRequest) -> HttpResponse {
+/// Answers the handshake `request`, and serves the connection on `executor` once it is upgraded.
+pub(crate) fn upgrade_connection(session: Session, request: HttpRequest, executor: &Handle) -> HttpResponse {
     let mut handshake = Server::new();
     let response = match handshake.receive_request(&request) {
         Ok(response) => response.map(|()| Default::default()),
         Err(error) => return describe_invalid_request(StatusCode::BAD_REQUEST, format!("invalid handshake: {error}")),
     };
-    tokio::spawn(async move {
+    session.peer.permit.record_upgrade();
+    executor.spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let config = session.chain.config();
         let max_bytes = config.max_request_bytes as usize;
@@ -50,7 +52,7 @@ pub(crate) fn upgrade_connection(session: Session, request: HttpRequest) -> Http
         let mut builder = handshake.into_builder(BufReader::new(BufWriter::new(stream)));
         builder.set_max_message_size(max_bytes);
         let ((sender, receiver), (outgoing, queue)) = (builder.finish(), mpsc::channel(MAX_OUTGOING_MESSAGES));
-        let (state, eviction) = (Arc::<WebSocketState>::default(), session.peer.eviction.clone());
+        let (state, eviction) = (Arc::<WebSocketState>::default(), session.peer.permit.eviction.clone());
         let (call_permits, session) =
             (Arc::new(Semaphore::new(MAX_CONCURRENT_CALLS)), Arc::new(session.with_subscriptions(state.clone())));
         let result = tokio::select! {
@@ -112,13 +114,8 @@ async fn read_messages(
                 let reservation =
                     reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
                 // One connection can carry more calls than its thread could answer.
-                session.chain.node().runtime.spawn(answer_message(
-                    session.clone(),
-                    message,
-                    reservation,
-                    call_permit,
-                    outgoing.clone(),
-                ));
+                let answer = answer_message(session.clone(), message, reservation, call_permit, outgoing.clone());
+                session.chain.node().runtime.spawn(answer);
             }
             Ok(Incoming::Pong(_)) => {}
             Ok(Incoming::Closed(_)) => return Ok(()),

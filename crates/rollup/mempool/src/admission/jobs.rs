@@ -13,7 +13,7 @@ use interlane_runtime::JobClass;
 use interlane_signatures::compute_keccak_hashes;
 use rayon::prelude::*;
 
-use super::queue::{MAX_JOB_SIZE, Request};
+use super::queue::{JOB_SIZE, Request};
 use crate::pool::{Candidate, get_footprint};
 use crate::{AdmissionError, ChainPool, SubmitOptions};
 
@@ -45,7 +45,7 @@ pub(super) fn admit_requests(job: Vec<ChainRequests>) {
     let mut unrecovered = Vec::with_capacity(requests.map(|request| request.transactions.len()).sum());
     let decoded = Vec::from_iter(job.iter().map(|part| part.chain.decode_requests(&part.requests, &mut unrecovered)));
     let recover_chunk = |chunk| Vec::from_iter(UnrecoveredTransaction::recover_all(chunk));
-    let chunks: Vec<_> = unrecovered.into_par_iter().chunks(4 * MAX_JOB_SIZE).map(recover_chunk).collect();
+    let chunks: Vec<_> = unrecovered.into_par_iter().chunks(4 * JOB_SIZE).map(recover_chunk).collect();
     let mut recovered = chunks.into_iter().flatten();
     let mut take_recovered = |()| Ok(Arc::new(recovered.next().expect("each decoded transaction has a result")?));
     for (ChainRequests { chain, requests }, entries) in job.into_iter().zip(decoded) {
@@ -61,6 +61,7 @@ impl ChainPool {
         tokio::select! {
             biased;
             never = self.run_jobs() => never,
+            never = self.run_ordering_checks() => never,
             never = self.run_refills() => never,
             never = self.run_filter_reads() => never,
         }

@@ -13,11 +13,13 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore};
 
 use super::jobs::{ChainRequests, admit_requests};
-use super::queue::{MAX_JOBS, MIN_JOB_SIZE};
+use super::queue::{JOB_SIZE, MAX_JOBS};
 use crate::ChainPool;
 
 /// Least time between the starts of two rounds of shared jobs.
 const MERGE_INTERVAL: Duration = Duration::from_millis(3);
+/// That time after a round with several requests.
+const BUSY_MERGE_INTERVAL: Duration = Duration::from_millis(6);
 
 /// The chains whose queue is too short for a job of its own.
 #[derive(Default)]
@@ -41,9 +43,11 @@ impl SmallQueues {
         loop {
             self.pushed.notified().await;
             let mut chains = std::mem::take(&mut *self.chains.lock()).into_values().peekable();
+            let mut request_count = 0;
             while chains.peek().is_some() {
                 let permit = permits.clone().acquire_owned().await.expect("the semaphore is never closed");
                 let job = take_shared_job(&mut chains);
+                request_count += job.iter().map(|part| part.requests.len()).sum::<usize>();
                 if !job.is_empty() {
                     drop(runtime.run_job(JobClass::Admission, &share, move || {
                         let _permit = permit;
@@ -51,7 +55,7 @@ impl SmallQueues {
                     }));
                 }
             }
-            runtime.sleep(MERGE_INTERVAL).await;
+            runtime.sleep(if request_count > 1 { BUSY_MERGE_INTERVAL } else { MERGE_INTERVAL }).await;
         }
     }
 }
@@ -59,7 +63,7 @@ impl SmallQueues {
 /// Takes the requests of `chains` until they fill a job.
 fn take_shared_job(chains: &mut impl Iterator<Item = Arc<ChainPool>>) -> Vec<ChainRequests> {
     let (mut job, mut job_size) = (Vec::new(), 0);
-    while job_size < MIN_JOB_SIZE
+    while job_size < JOB_SIZE
         && let Some(chain) = chains.next()
     {
         let taken = chain.admission.queue.lock().take_remainder();

@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, oneshot};
 
 pub(crate) use self::merging::SmallQueues;
-pub(crate) use self::queue::MAX_JOB_SIZE;
+pub(crate) use self::queue::JOB_SIZE;
 use self::queue::{Request, RequestQueue};
 use crate::overload::UncheckedFields;
 use crate::{AdmissionError, ChainPool, ClientId, DropCause, NotReady, Overload, SubmitOptions};
@@ -186,21 +186,6 @@ impl ChainPool {
     pub async fn wait_for_prompt_ordering(&self, hash: Hash) {
         if !self.has_backlog() {
             self.context.runtime.timeout(PROMPT_ORDERING_TIMEOUT, self.wait_for_ordering(&[hash])).await.ok();
-        }
-    }
-
-    /// Waits until inputs on the base layer have used the nonces of the pooled transactions among `hashes`. They are then
-    /// on the storage group, and outlive this node and its batcher. A preview does not count.
-    pub async fn wait_for_ordering(&self, hashes: &[Hash]) {
-        let mut transactions = {
-            let pool = self.lock_pool();
-            Vec::from_iter(hashes.iter().filter_map(|hash| pool.get_transaction(hash).cloned()))
-        };
-        let mut known_hash = None;
-        while !transactions.is_empty() {
-            let state = self.source.wait_for_ordered_state(known_hash).await;
-            known_hash = Some(state.block_hash());
-            while transactions.pop_if(|last| last.nonce < state.get_account(last.sender).nonce).is_some() {}
         }
     }
 

@@ -19,9 +19,8 @@ const RESERVED_CLIENT_SIZE: usize = 1_024;
 pub(super) const MAX_JOBS: usize = 12;
 /// A transaction has the size 1, and 1 more for each this many bytes, which take as long to hash as a recovery does.
 const BYTES_PER_SIZE: usize = 2048;
-/// A job takes no further request once it has this size. It takes more the longer the queue is.
-pub(super) const MIN_JOB_SIZE: usize = 96;
-pub(crate) const MAX_JOB_SIZE: usize = 256;
+/// A job takes no further request once it has this size. Its fixed cost is that of several transactions.
+pub(crate) const JOB_SIZE: usize = 256;
 
 pub(super) struct Request {
     pub state: ChainState,
@@ -100,7 +99,7 @@ impl RequestQueue {
 
     /// Returns whether there are requests, but too few for a job of their own.
     pub fn has_remainder(&self) -> bool {
-        (1..MIN_JOB_SIZE).contains(&self.size)
+        (1..JOB_SIZE).contains(&self.size)
     }
 
     /// Returns all requests and their size, if [`Self::has_remainder`].
@@ -111,11 +110,10 @@ impl RequestQueue {
 
     /// Returns the requests of the chain's next job, if there are enough.
     pub fn take_job(&mut self, running_count: usize) -> Option<Vec<Request>> {
-        if running_count >= MAX_JOBS || self.size < MIN_JOB_SIZE {
+        if running_count >= MAX_JOBS || self.size < JOB_SIZE {
             return None;
         }
-        let job_size = (self.size / MAX_JOBS).clamp(MIN_JOB_SIZE, MAX_JOB_SIZE);
-        let remaining_size = self.size - job_size;
+        let remaining_size = self.size - JOB_SIZE;
         Some(std::iter::from_fn(|| (self.size > remaining_size).then(|| self.pop_request())?).collect())
     }
 }

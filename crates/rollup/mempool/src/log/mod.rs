@@ -27,6 +27,10 @@ const CLEANUP_INTERVAL: Duration = Duration::from_secs(1);
 const CLEANUP_STEP_INTERVAL: Duration = Duration::from_millis(100);
 /// After a write has taken this long, the transactions' ordering is accepted in its place.
 const SLOW_WRITE_DURATION: Duration = Duration::from_millis(100);
+/// The next write starts this long after the last one did, for each further call that shared that. A sync costs as much
+/// CPU time as several payments, and a lone sender never waits.
+const WRITE_INTERVAL_PER_CALL: Duration = Duration::from_millis(1);
+const MAX_WRITE_INTERVAL: Duration = Duration::from_millis(16);
 /// The wait for ordering after a failed write.
 const ORDERING_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -71,10 +75,16 @@ impl TransactionLog {
         std::mem::take(&mut self.finalized_reads.lock())
     }
 
-    /// Waits until the pooled transactions among `hashes` are on this node's disk or ordered, and returns whether they are.
+    /// Starts to write the pooled transactions among `hashes` at once. The future waits until they are on this node's
+    /// disk or ordered, and returns whether they are.
     ///
     /// `follows_finalized_read` says that their nonces were read from finalized state before they were sent.
-    pub async fn store_transactions(&self, chain: &ChainPool, hashes: &[Hash], follows_finalized_read: bool) -> bool {
+    pub fn store_transactions(
+        &self,
+        chain: &ChainPool,
+        hashes: &[Hash],
+        follows_finalized_read: bool,
+    ) -> impl Future<Output = bool> {
         let [admitted_at_ms, renewed_at_ms] = [self.runtime.get_unix_time_ms(); 2];
         let transactions = {
             let pool = chain.lock_pool();
@@ -95,22 +105,27 @@ impl TransactionLog {
             };
             Vec::from_iter(hashes.iter().filter_map(find_transaction))
         };
-        if transactions.is_empty() {
-            return true;
-        }
-        let (reply, written) = oneshot::channel();
-        drop(self.writes.try_send(Write { transactions, reply }));
-        let wait_for_ordering = async {
-            self.runtime.sleep(SLOW_WRITE_DURATION).await;
-            chain.wait_for_ordering(hashes).await
-        };
-        tokio::select! {
-            biased;
-            result = written => {
-                result.is_ok() || self.runtime.timeout(ORDERING_TIMEOUT, chain.wait_for_ordering(hashes)).await.is_ok()
+        let written = (!transactions.is_empty()).then(|| {
+            let (reply, written) = oneshot::channel();
+            drop(self.writes.try_send(Write { transactions, reply }));
+            written
+        });
+        async move {
+            let Some(mut written) = written else { return true };
+            match self.runtime.timeout(SLOW_WRITE_DURATION, &mut written).await {
+                Ok(Ok(())) => true,
+                Ok(Err(_)) => self.wait_after_failure(chain, hashes).await,
+                Err(_) => tokio::select! {
+                    biased;
+                    result = written => result.is_ok() || self.wait_after_failure(chain, hashes).await,
+                    () = Box::pin(chain.wait_for_ordering(hashes)) => true,
+                },
             }
-            () = wait_for_ordering => true,
         }
+    }
+
+    async fn wait_after_failure(&self, chain: &ChainPool, hashes: &[Hash]) -> bool {
+        Box::pin(self.runtime.timeout(ORDERING_TIMEOUT, chain.wait_for_ordering(hashes))).await.is_ok()
     }
 
     /// Writes transactions until the process ends. Concurrent writes share one sync.
@@ -120,6 +135,8 @@ impl TransactionLog {
             let (mut writes, log) = (Vec::new(), self.clone());
             let timeout = next_cleanup - self.runtime.now();
             self.runtime.timeout(timeout, receiver.recv_many(&mut writes, MAX_QUEUED_WRITES)).await.ok();
+            let interval = MAX_WRITE_INTERVAL.min(WRITE_INTERVAL_PER_CALL * writes.len().saturating_sub(1) as u32);
+            let next_write = self.runtime.now() + interval;
             let is_cleanup_due = self.runtime.now() >= next_cleanup;
             let write_all = move || {
                 let transactions = writes.iter_mut().flat_map(|write| std::mem::take(&mut write.transactions));
@@ -139,6 +156,9 @@ impl TransactionLog {
             if is_cleanup_due {
                 let interval = if store.is_cleaning_up() { CLEANUP_STEP_INTERVAL } else { CLEANUP_INTERVAL };
                 next_cleanup = self.runtime.now() + interval;
+            }
+            if self.runtime.now() < next_write {
+                self.runtime.sleep_until(next_write).await;
             }
         }
     }

@@ -1,12 +1,13 @@
 //! The files of the transaction log, and the transactions in them that a pool may still hold. Every method blocks.
 
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
 use std::io;
-use std::ops::Bound;
 
+use alloy_primitives::map::HashMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{Address, Bytes, ChainId, Hash, codec};
 use interlane_runtime::{Directory, RecordLocation, SegmentLog};
+use itertools::Itertools;
 
 const VERSION: u8 = 1;
 /// Holds a recent synced location. Damage before it is no torn write, so the records after the damage stay.
@@ -50,10 +51,10 @@ impl StoredTransaction {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Record {
-    Admitted(StoredTransaction),
+enum Record<T> {
+    Admitted(T),
     Dropped(Key, Hash),
-    AdmittedAfterFinalizedRead(StoredTransaction),
+    AdmittedAfterFinalizedRead(T),
 }
 
 /// What has become of a stored transaction.
@@ -70,10 +71,12 @@ pub(super) struct Store {
     log: SegmentLog,
     /// The last synced record, if the manifest lacks it.
     unrecorded_location: Option<RecordLocation>,
-    /// The first key of the next step, while a cleanup is unfinished.
-    cleanup_cursor: Option<Key>,
+    /// The keys of `transactions`, in the order in which cleanups read them.
+    cleanup_queue: VecDeque<Key>,
+    /// How many of those the unfinished cleanup has yet to read.
+    unread_count: usize,
     /// Each with the segment of its newest record.
-    transactions: BTreeMap<Key, (u32, StoredTransaction)>,
+    transactions: HashMap<Key, (u32, StoredTransaction)>,
 }
 
 impl Store {
@@ -84,10 +87,10 @@ impl Store {
         if !log.damaged_segments().is_empty() {
             log.accept_damage()?;
         }
-        let mut transactions = BTreeMap::<Key, (u32, StoredTransaction)>::new();
+        let mut transactions = HashMap::<Key, (u32, StoredTransaction)>::default();
         for segment in log.list_segments() {
             for (_, payload) in log.read_intact_records(segment)?.0 {
-                match codec::decode_versioned(VERSION, &payload) {
+                match codec::decode_versioned::<Record<StoredTransaction>>(VERSION, &payload) {
                     Ok(Record::Admitted(stored)) => drop(transactions.insert(stored.get_key(), (segment, stored))),
                     Ok(Record::AdmittedAfterFinalizedRead(stored)) => {
                         let stored = StoredTransaction { follows_finalized_read: true, ..stored };
@@ -102,12 +105,13 @@ impl Store {
                 }
             }
         }
-        Ok(Self { directory, log, unrecorded_location: None, cleanup_cursor: None, transactions })
+        let cleanup_queue = transactions.keys().copied().sorted().collect();
+        Ok(Self { directory, log, unrecorded_location: None, cleanup_queue, unread_count: 0, transactions })
     }
 
     /// Returns the transactions by chain, sender and nonce.
     pub fn iter_transactions(&self) -> impl Iterator<Item = &StoredTransaction> {
-        self.transactions.values().map(|(_, stored)| stored)
+        self.transactions.values().map(|(_, stored)| stored).sorted_by_key(|stored| stored.get_key())
     }
 
     /// Makes `transactions` durable. Those that were stored within [`RENEWAL_INTERVAL_MS`] cost no write.
@@ -120,12 +124,14 @@ impl Store {
                     || new.renewed_at_ms >= old.renewed_at_ms + RENEWAL_INTERVAL_MS
             })
         });
-        self.write_transactions(&transactions)
+        self.write_transactions(transactions)
     }
 
-    fn write_transactions(&mut self, transactions: &[StoredTransaction]) -> io::Result<()> {
-        for chunk in transactions.chunks(MAX_WRITTEN_RECORDS) {
-            let (mut records, mut new_hashes) = (Vec::new(), BTreeMap::new());
+    fn write_transactions(&mut self, transactions: Vec<StoredTransaction>) -> io::Result<()> {
+        let mut transactions = transactions.into_iter();
+        while let chunk @ [_, ..] = &transactions.as_slice()[..transactions.len().min(MAX_WRITTEN_RECORDS)] {
+            let mut records = Vec::with_capacity(chunk.len());
+            let mut new_hashes = HashMap::<_, _>::with_capacity_and_hasher(chunk.len(), Default::default());
             for stored in chunk {
                 let key = stored.get_key();
                 let old_hash =
@@ -134,16 +140,21 @@ impl Store {
                 records.extend(old_hash.filter(|&hash| hash != stored.hash).map(|hash| Record::Dropped(key, hash)));
                 let create_record =
                     if stored.follows_finalized_read { Record::AdmittedAfterFinalizedRead } else { Record::Admitted };
-                records.push(create_record(stored.clone()));
+                records.push(create_record(stored));
             }
             let segment = self.write_records(records.into_iter())?;
-            self.transactions.extend(chunk.iter().map(|stored| (stored.get_key(), (segment, stored.clone()))));
+            for stored in transactions.by_ref().take(MAX_WRITTEN_RECORDS) {
+                let key = stored.get_key();
+                if self.transactions.insert(key, (segment, stored)).is_none() {
+                    self.cleanup_queue.push_back(key);
+                }
+            }
         }
         Ok(())
     }
 
     /// Returns the segment of `records`, of which there must be at least one.
-    fn write_records(&mut self, records: impl Iterator<Item = Record>) -> io::Result<u32> {
+    fn write_records<'a>(&mut self, records: impl Iterator<Item = Record<&'a StoredTransaction>>) -> io::Result<u32> {
         let payloads = Vec::from_iter(records.map(|record| codec::encode_versioned(VERSION, &record)));
         let locations = self.log.append_all(&payloads)?;
         self.log.sync()?;
@@ -153,7 +164,7 @@ impl Store {
 
     /// Returns whether [`Self::remove_obsolete`] has further steps.
     pub fn is_cleaning_up(&self) -> bool {
-        self.cleanup_cursor.is_some()
+        self.unread_count > 0
     }
 
     /// Takes one step of forgetting the transactions that have left their pool. The last step deletes the segments that
@@ -162,35 +173,39 @@ impl Store {
         &mut self,
         list_states: impl FnOnce(&[&StoredTransaction]) -> Vec<PoolState>,
     ) -> io::Result<()> {
-        let start = self.cleanup_cursor.map_or(Bound::Unbounded, Bound::Included);
-        let mut remaining = self.transactions.range((start, Bound::Unbounded)).map(|(_, (_, stored))| stored);
-        let step = Vec::from_iter(remaining.by_ref().take(CLEANUP_STEP_LENGTH));
-        self.cleanup_cursor = remaining.next().map(StoredTransaction::get_key);
+        let unread_count = if self.is_cleaning_up() { self.unread_count } else { self.cleanup_queue.len() };
+        self.unread_count = unread_count.saturating_sub(CLEANUP_STEP_LENGTH);
+        let keys = self.cleanup_queue.drain(..unread_count - self.unread_count);
+        let mut step = Vec::from_iter(keys.map(|key| &self.transactions[&key].1));
+        step.sort_by_key(|stored| stored.chain);
         let (mut finalized, mut dropped) = (Vec::new(), Vec::new());
         for (stored, state) in step.iter().zip(list_states(&step)) {
             match state {
-                PoolState::Pooled => {}
+                PoolState::Pooled => self.cleanup_queue.push_back(stored.get_key()),
                 PoolState::Finalized => finalized.push(stored.get_key()),
                 PoolState::Dropped => dropped.push((stored.get_key(), stored.hash)),
             }
         }
         finalized.iter().for_each(|key| drop(self.transactions.remove(key)));
         if !dropped.is_empty() {
-            self.write_records(dropped.iter().map(|&(key, hash)| Record::Dropped(key, hash)))?;
+            let result = self.write_records(dropped.iter().map(|&(key, hash)| Record::Dropped(key, hash)));
+            result.inspect_err(|_| self.cleanup_queue.extend(dropped.iter().map(|&(key, _)| key)))?;
             dropped.iter().for_each(|(key, _)| drop(self.transactions.remove(key)));
         }
         if self.is_cleaning_up() {
             return Ok(());
         }
+        // A backlog's table would stay, and be scanned below, for ever.
+        self.transactions.shrink_to(8 * self.transactions.len().max(CLEANUP_STEP_LENGTH / 8));
         if let Some(location) = self.unrecorded_location.take() {
             self.directory.write_manifest(MANIFEST_NAME, &location)?;
         }
         self.remove_unused_segments()?;
         let retained_bytes: u64 =
-            self.iter_transactions().map(|stored| stored.raw.len() as u64 + RECORD_OVERHEAD_BYTES).sum();
+            self.transactions.values().map(|(_, stored)| stored.raw.len() as u64 + RECORD_OVERHEAD_BYTES).sum();
         let lengths = self.log.list_segments().into_iter().map(|segment| self.log.get_segment_length(segment));
         if lengths.sum::<io::Result<u64>>()? > 2 * retained_bytes + MAX_OBSOLETE_BYTES {
-            self.write_transactions(&Vec::from_iter(self.iter_transactions().cloned()))?;
+            self.write_transactions(Vec::from_iter(self.iter_transactions().cloned()))?;
             self.remove_unused_segments()?;
         }
         Ok(())

@@ -194,7 +194,8 @@ impl ChainPool {
         // A full queue refuses all transactions of a request.
         let is_unchecked =
             matches!(results, [Err(AdmissionError::Overloaded(Overload::AdmissionQueueFull { .. })), ..]);
-        if !is_unchecked && !(results.iter().any(is_refusal) && self.overload.has_deferred()) {
+        let may_be_deferred = results.iter().any(is_refusal) && self.overload.has_deferred();
+        if !is_unchecked && !may_be_deferred {
             return;
         }
         let hashes = compute_hashes(transactions);

@@ -13,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use interlane_primitives::Bytes;
 
 use super::Stage;
-use crate::admission::MAX_JOB_SIZE;
+use crate::admission::JOB_SIZE;
 use crate::{ChainPool, ClientId, SubmitOptions};
 
 /// The pool is refilled until its unsent transactions take the chain this long. The clients with a queue share that.
@@ -60,7 +60,7 @@ impl ChainPool {
                 && unsent_gas <= pressure.convert_to_work(POOL_TARGET) / client_count as u64
                 && self.admission.has_capacity(*client)
                 && !self.is_wasteful(*client, pressure, now);
-            let max_count = if is_needed { MIN_REFILL_COUNT.max(MAX_JOB_SIZE / client_count) } else { 0 };
+            let max_count = if is_needed { MIN_REFILL_COUNT.max(JOB_SIZE / client_count) } else { 0 };
             let mut state = self.overload.unchecked.lock();
             let entries = state.deferred.take_transactions(*client, max_count, takeover_timeout, now);
             if !entries.is_empty() {

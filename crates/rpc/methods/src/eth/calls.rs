@@ -34,7 +34,7 @@ impl Chain {
         overrides: [Option<Overrides>; 2],
     ) -> Result<Bytes> {
         let block = block.unwrap_or(BlockId::latest());
-        let (state, mut call) = self.prepare_call(request.clone(), block, overrides).await?;
+        let (state, mut call) = self.prepare_call(&request, block, overrides).await?;
         let (number, base_time_ms) = (state.header().number, self.node().get_base_progress().head_timestamp_ms);
         let is_gateway_call = call.to == Some(GATEWAY_ADDRESS);
         let is_outdated = is_outdated_block(block, call.timestamp_ms, base_time_ms)
@@ -50,7 +50,7 @@ impl Chain {
         };
         if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
             self.wait_for_empty_block(number + 1).await?;
-            let (state, call) = self.prepare_call(request, block, [None, None]).await?;
+            let (state, call) = self.prepare_call(&request, block, [None, None]).await?;
             result = self.run_simulation(state, call, ChainState::call).await;
         }
         Ok(result?.into())
@@ -84,7 +84,7 @@ impl Chain {
     /// Answers `eth_estimateGas`. By default the transaction runs after the speculative blocks.
     pub(super) async fn run_estimate(
         &self,
-        request: TransactionRequest,
+        request: &TransactionRequest,
         block: Option<BlockId>,
         overrides: [Option<Overrides>; 2],
     ) -> Result<U64> {
@@ -111,13 +111,13 @@ impl Chain {
         let registry = self.node().get_registry();
         let is_cheap = is_cheap_call(&state, &call);
         let run = move || Ok(state.read_blocking(|state| simulate(state, &call, &registry))??);
-        if is_cheap { run() } else { self.query(move |_| run()).await }
+        if is_cheap { run() } else { Box::pin(self.query(move |_| run())).await }
     }
 
     /// Returns the state after `block`, and the call to run on it.
     async fn prepare_call(
         &self,
-        request: TransactionRequest,
+        request: &TransactionRequest,
         block: BlockId,
         overrides: [Option<Overrides>; 2],
     ) -> Result<(SelectedState, CallRequest)> {
@@ -157,7 +157,7 @@ fn is_outdated_block(id: BlockId, block_time_ms: u64, base_time_ms: u64) -> bool
 }
 
 /// As in go-ethereum, `nonce` has no effect, and the fee fields that are present decide the transaction's type.
-pub(super) fn convert_request(request: TransactionRequest, chain: ChainId) -> Result<CallRequest> {
+pub(super) fn convert_request(request: &TransactionRequest, chain: ChainId) -> Result<CallRequest> {
     if let Some(actual) = request.chain_id.map(ChainId).filter(|&actual| actual != chain) {
         return Err(TransactionError::WrongChain { expected: chain, actual }.into());
     }
@@ -178,7 +178,7 @@ pub(super) fn convert_request(request: TransactionRequest, chain: ChainId) -> Re
         let message = "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified";
         return Err(RpcError::new(ErrorCode::InvalidInput, message));
     }
-    let input = request.input.try_into_unique_input();
+    let input = request.input.clone().try_into_unique_input();
     Ok(CallRequest {
         from: request.from.unwrap_or_default(),
         to: request.to.and_then(|kind| kind.into_to()),
@@ -187,7 +187,7 @@ pub(super) fn convert_request(request: TransactionRequest, chain: ChainId) -> Re
         gas_limit: request.gas,
         max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(0),
         max_priority_fee_per_gas: request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0),
-        access_list: request.access_list.unwrap_or_default(),
+        access_list: request.access_list.clone().unwrap_or_default(),
         ..CallRequest::default()
     })
 }
@@ -199,7 +199,7 @@ mod tests {
     use super::*;
 
     fn convert_json(request: Value) -> Result<CallRequest> {
-        convert_request(serde_json::from_value(request)?, ChainId(1))
+        convert_request(&serde_json::from_value(request)?, ChainId(1))
     }
 
     #[test]

@@ -35,15 +35,15 @@ fn fill_fees(request: &mut TransactionRequest, fee_cap: u64) {
 
 impl Chain {
     /// Sets the fields that `request` lacks, and keeps the others.
-    pub(super) async fn fill_request(&self, mut request: TransactionRequest) -> Result<FilledTransaction> {
+    pub async fn fill_request(&self, mut request: Box<TransactionRequest>) -> Result<FilledTransaction> {
         // First, so that the fees and the estimate are current.
         if request.nonce.is_none() {
             self.wait_for_signing_window(MAX_FILL_HOLD).await;
         }
         fill_fees(&mut request, self.quote_fees()?.suggested_fee_cap);
         match request.gas {
-            Some(_) => drop(convert_request(request.clone(), self.id())?),
-            None => request.gas = Some(self.run_estimate(request.clone(), None, [None, None]).await?.to()),
+            Some(_) => drop(convert_request(&request, self.id())?),
+            None => request.gas = Some(self.run_estimate(&request, None, [None, None]).await?.to()),
         }
         // After the estimate, which can wait for a thread.
         if request.nonce.is_none() {

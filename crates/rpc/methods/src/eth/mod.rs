@@ -70,6 +70,10 @@ impl Chain {
     }
 }
 
+fn wrap_json(json: String) -> Box<RawValue> {
+    RawValue::from_string(json).expect("serde_json has written `json`")
+}
+
 #[async_trait]
 impl EthApiServer for Chain {
     fn get_client_version(&self) -> RpcResult<&'static str> {
@@ -186,7 +190,7 @@ impl EthApiServer for Chain {
     }
 
     async fn get_receipt(&self, hash: B256) -> RpcResult<Option<Box<RawValue>>> {
-        Ok(self.get_imminent_receipt(hash).await?)
+        Ok(self.get_imminent_receipt(hash).await?.map(wrap_json))
     }
 
     async fn get_balance(&self, address: Address, block: Option<BlockId>) -> RpcResult<U128> {
@@ -251,11 +255,11 @@ impl EthApiServer for Chain {
         state_overrides: Option<Overrides>,
         block_overrides: Option<Overrides>,
     ) -> RpcResult<U64> {
-        Ok(self.run_estimate(request, block, [state_overrides, block_overrides]).await?)
+        Ok(self.run_estimate(&request, block, [state_overrides, block_overrides]).await?)
     }
 
     async fn fill_transaction(&self, request: TransactionRequest) -> RpcResult<FilledTransaction> {
-        Ok(self.fill_request(request).await?)
+        Ok(self.fill_request(request.into()).await?)
     }
 
     async fn send_transaction(&self, transaction: Bytes) -> RpcResult<B256> {
@@ -268,7 +272,7 @@ impl EthApiServer for Chain {
         timeout_ms: Option<serde_json::Value>,
     ) -> RpcResult<Box<RawValue>> {
         let timeout = sending::parse_timeout(timeout_ms, self.config().sync_timeout_ms.get());
-        Ok(self.submit_and_wait(transaction.0, timeout).await?)
+        Ok(wrap_json(self.submit_and_wait(transaction.0, timeout).await?))
     }
 
     async fn get_logs(&self, filter: Filter) -> RpcResult<Vec<Log>> {

@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use interlane_execution::ChainBlock;
 use interlane_primitives::Hash;
-use serde_json::value::{RawValue, to_raw_value};
 use tokio::time::{Instant, sleep_until};
 
 use super::format::{ReceiptPosition, format_receipt, iter_receipt_positions};
@@ -67,8 +66,8 @@ impl Chain {
         matches!(block_number, Ok(&Some(block_number)) if needs_confirmation(block_number, self.node().started_at, number))
     }
 
-    /// Answers `eth_getTransactionReceipt`.
-    pub(super) async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<Box<RawValue>>> {
+    /// Answers `eth_getTransactionReceipt`, with the receipt's JSON.
+    pub async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<String>> {
         let Some(receipt) = self.wait_for_imminent_receipt(hash).await? else { return Ok(None) };
         let caller = Caller::get_current();
         let head = caller.get_head(self.id());
@@ -86,9 +85,13 @@ impl Chain {
     pub(super) async fn serialize_receipt(
         &self,
         ReceiptLocation { block, position }: ReceiptLocation,
-    ) -> Result<Box<RawValue>> {
+    ) -> Result<String> {
         let byte_count = estimate_receipt_bytes(&block.receipts[position.index]);
-        let serialize = move || Ok(to_raw_value(&format_receipt(&block, position))?);
+        let serialize = move || {
+            let mut json = Vec::with_capacity(byte_count);
+            serde_json::to_writer(&mut json, &format_receipt(&block, position))?;
+            Ok(String::from_utf8(json).expect("JSON is UTF-8"))
+        };
         if byte_count <= MAX_INLINE_BYTES {
             return serialize();
         }

@@ -13,7 +13,6 @@ use interlane_mempool::SubmitOptions;
 use interlane_primitives::{Address, Bytes, Hash};
 use interlane_rollup::{AdmissionError, ChainHandle, Overload, PastState};
 use interlane_rpc_types::{ErrorCode, SendResult};
-use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
 use super::acknowledgements::{ActiveSend, REPEAT_WINDOW};
@@ -30,6 +29,9 @@ const NONCE_GAP_TIMEOUT: Duration = Duration::from_secs(1);
 const NONCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The search for an old transaction decodes its block, and transactions have no rate limit.
 const MAX_REVIEW_DURATION: Duration = Duration::from_secs(2);
+
+/// On an overloaded chain, the other results of a batch wait at most this long for that search.
+const OVERLOADED_REVIEW_TIMEOUT: Duration = Duration::from_millis(250);
 
 type AdmissionResult = std::result::Result<Hash, AdmissionError>;
 
@@ -82,14 +84,22 @@ fn find_oldest_covered_state(view: &View) -> Option<PastState> {
     view.handle.find_past_state(&view.state, view.handle.get_oldest_state_number(&view.state)).ok()?
 }
 
-/// Accepts the refused transaction if it has itself used its nonce.
-fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<PastState>>) -> Result<Acceptance> {
-    let UsedNonce { hash, ref raw, ref refusal, .. } = *used;
+/// Finds the transaction with `hash` in the pool or in a recent block, which needs no disk.
+fn find_recent_acceptance(view: &View, hash: Hash) -> Option<Acceptance> {
     if let Some(transaction) = view.find_pending_transaction(hash) {
         let sender_and_nonce = Some((transaction.sender, transaction.nonce));
         // Its block can be rolled back, and the node that it came through can have failed.
         view.handle.pool().insert_executed(transaction, view.number());
-        return Ok(Acceptance { hash, sender_and_nonce });
+        return Some(Acceptance { hash, sender_and_nonce });
+    }
+    Some(Acceptance { hash, sender_and_nonce: view.find_recent(hash).0.receipt?.sender_and_nonce })
+}
+
+/// Accepts the refused transaction if it has itself used its nonce.
+fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<PastState>>) -> Result<Acceptance> {
+    let UsedNonce { hash, ref raw, ref refusal, .. } = *used;
+    if let Some(acceptance) = find_recent_acceptance(view, hash) {
+        return Ok(acceptance);
     }
     if let Some(summary) = view.find_summary(hash).map_err(|error| describe_unchecked_nonce(hash, &error))? {
         return Ok(Acceptance { hash, sender_and_nonce: summary.sender_and_nonce });
@@ -126,7 +136,7 @@ fn describe_unchecked_nonce(hash: Hash, cause: &dyn std::fmt::Display) -> RpcErr
 
 impl Chain {
     /// Answers `eth_sendRawTransaction`, once the transaction outlives a restart.
-    pub(super) async fn submit_transaction(&self, transaction: Bytes) -> Result<Hash> {
+    pub async fn submit_transaction(&self, transaction: Bytes) -> Result<Hash> {
         self.submit_all(vec![transaction], SendMethod::Single).await.remove(0)
     }
 
@@ -174,7 +184,7 @@ impl Chain {
             self.signing_window().record_send(hash, Instant::now());
         }
         if waits_for_ordering {
-            handle.pool().wait_for_execution(&mut results).await;
+            Box::pin(handle.pool().wait_for_execution(&mut results)).await;
         }
         let mut results = self.review_results(&handle, &transactions, results).await;
         // Also the ordered ones, because a reorg can drop their batch.
@@ -186,11 +196,12 @@ impl Chain {
         }
         let follows_finalized_read = matches!(&pooled[..], [Some(pooled)]
             if self.node().nonce_reads.has_finalized_read((self.id(), pooled.sender, pooled.nonce), caller.received_at));
-        let is_stored =
-            self.node().transaction_log.store_transactions(handle.pool(), &hashes, follows_finalized_read).await;
+        let storage = self.node().transaction_log.store_transactions(handle.pool(), &hashes, follows_finalized_read);
+        // The write usually ends first, and then costs no wake-up.
         if let (false, &[hash]) = (waits_for_ordering, &hashes[..]) {
             self.wait_for_nonce_update(&handle, hash).await;
         }
+        let is_stored = storage.await;
         let acknowledge_send = |result: Result<Acceptance>| {
             let acceptance = result?;
             if !is_stored && handle.get_pool_transaction(&acceptance.hash).is_some() {
@@ -278,6 +289,13 @@ impl Chain {
             Err(error.into())
         };
         let mut results = Vec::from_iter(transactions.iter().zip(results).enumerate().map(review_result));
+        // Most are retries that have just executed. On a saturated machine, a query thread would start after their timeout.
+        if let Some(view) = used_nonces.first().and_then(|_| self.get_view().ok()) {
+            let mut accept = |used: &UsedNonce| {
+                find_recent_acceptance(&view, used.hash).map(|found| results[used.index] = Ok(found))
+            };
+            used_nonces.retain(|used| accept(used).is_none());
+        }
         if used_nonces.is_empty() {
             return results;
         }
@@ -286,7 +304,14 @@ impl Chain {
             let oldest_state = OnceCell::new();
             Ok(review_until_timeout(&refusals, |used| review_used_nonce(view, used, &oldest_state)))
         };
-        let reviews = self.query(review_all).await;
+        let reviews = Box::pin(self.query(review_all));
+        let reviews = if transactions.len() > 1 && handle.pool().is_overloaded() {
+            let describe_timeout =
+                |_| Err(RpcError::new(ErrorCode::Overloaded, "the node is too busy to search for it"));
+            timeout(OVERLOADED_REVIEW_TIMEOUT, reviews).await.unwrap_or_else(describe_timeout)
+        } else {
+            reviews.await
+        };
         for (position, UsedNonce { index, hash, .. }) in used_nonces.into_iter().enumerate() {
             results[index] = match &reviews {
                 Ok(reviews) => reviews[position].clone(),
@@ -297,7 +322,7 @@ impl Chain {
     }
 
     /// Answers `eth_sendRawTransactionSync`.
-    pub(super) async fn submit_and_wait(&self, transaction: Bytes, timeout: Duration) -> Result<Box<RawValue>> {
+    pub(super) async fn submit_and_wait(&self, transaction: Bytes, timeout: Duration) -> Result<String> {
         let (caller, hash) = (Caller::get_current(), keccak256(&transaction));
         let describe_refusal = |error: RpcError| match ErrorCode::from_code(error.0.code()) {
             Some(ErrorCode::NotReady | ErrorCode::Overloaded) => {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use alloy_eips::{BlockId, BlockNumberOrTag};
+use alloy_eips::BlockId;
 use interlane_execution::{BlockHeader, ChainState};
 use interlane_rollup::PastState;
 use interlane_rpc_types::ErrorCode;
@@ -56,25 +56,25 @@ fn find_past_state(view: &View, number: u64) -> Result<SelectedState> {
 impl Chain {
     /// Returns the state after the block with `id`, which is `latest` by default.
     pub(super) async fn find_state(&self, id: Option<BlockId>) -> Result<SelectedState> {
+        if id.is_some_and(|id| id.is_pending()) {
+            return Ok(SelectedState::Current(self.get_handle()?.get_pending_state()?));
+        }
         let view = self.get_view()?;
         let number = match id.unwrap_or_default() {
-            BlockId::Number(BlockNumberOrTag::Pending) => {
-                return Ok(SelectedState::Current(view.handle.get_pending_state()?));
-            }
             BlockId::Number(tag) => Some(view.resolve_number(tag)),
-            id => self.query(move |view| view.find_block(id)).await?.map(|block| block.header.number),
+            id => Box::pin(self.query(move |view| view.find_block(id))).await?.map(|block| block.header.number),
         };
         let describe_absence = || RpcError::new(ErrorCode::NotFound, "header not found");
         let (number, mut latest) = (number.ok_or_else(describe_absence)?, view.state);
         if number > latest.header().number && number <= view.handle.get_pending_state()?.header().number {
             let deadline = Caller::get_current().received_at + FINALIZATION_TIMEOUT;
-            tokio::time::timeout_at(deadline, self.wait_for_block(number)).await.ok();
+            Box::pin(tokio::time::timeout_at(deadline, self.wait_for_block(number))).await.ok();
             latest = view.handle.get_finalized_state()?;
         }
         match latest.header().number {
             latest_number if number == latest_number => Ok(SelectedState::Current(latest)),
             latest_number if number > latest_number => Err(describe_absence()),
-            _ => self.query(move |view| find_past_state(view, number)).await,
+            _ => Box::pin(self.query(move |view| find_past_state(view, number))).await,
         }
     }
 
