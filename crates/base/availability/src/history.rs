@@ -65,6 +65,8 @@ pub(crate) async fn signal_snapshots(node: Arc<StorageNode>) {
         let (Some(FinalizedHistory { header, table, .. }), registry) = (node.get_history(), node.get_registry()) else {
             continue;
         };
+        // It records when the node held every snapshot, however rarely its readiness is requested.
+        node.check_certified_snapshots().ok();
         let mut signals = Vec::new();
         for (index, spec, group) in node.iter_snapshot_chains(&registry) {
             if !registry.get_members(NodeGroup::Storage(group)).contains(&network.node_id()) {
@@ -103,6 +105,9 @@ impl StorageNode {
     }
 
     /// Succeeds if the node holds every certified snapshot, and no signal that it has forgotten can certify another.
+    ///
+    /// A quorum certifies a snapshot before the slowest member has it. So a node that has held them all may lack new ones
+    /// for one interval. That is safe, because a rebuilt node gets no such delay.
     pub fn check_certified_snapshots(&self) -> Result<(), String> {
         let FinalizedHistory { header, table, last_signal_height } =
             self.get_history().ok_or("storage has not received the list of certified snapshots")?;
@@ -111,15 +116,23 @@ impl StorageNode {
         if last_signal_height.is_some_and(|height| height >= lowest_height) {
             return Err("storage waits until its snapshot signals from before the start have expired".into());
         }
-        for (index, spec, _) in self.iter_snapshot_chains(&self.get_registry()) {
-            if let Some(missing) =
-                table.get_snapshots(index).iter().find(|id| !self.certified.holds_snapshot(spec.id, id))
-            {
-                return Err(format!(
-                    "storage lacks the snapshot of chain {} at height {}",
-                    spec.id, missing.base_height
-                ));
+        let registry = self.get_registry();
+        let interval = registry.rules.history.get_snapshot_interval(genesis_parameters.block_time_ms);
+        let held = self.progress.lock().held_table.clone().filter(|(height, _)| header.height <= height + interval);
+        let mut is_complete = true;
+        for (index, spec, _) in self.iter_snapshot_chains(&registry) {
+            for missing in table.get_snapshots(index).iter().filter(|id| !self.certified.holds_snapshot(spec.id, id)) {
+                if held.as_ref().is_none_or(|(_, held)| held.get_snapshots(index).contains(missing)) {
+                    return Err(format!(
+                        "storage lacks the snapshot of chain {} at height {}",
+                        spec.id, missing.base_height
+                    ));
+                }
+                is_complete = false;
             }
+        }
+        if is_complete {
+            self.progress.lock().held_table = Some((header.height, table));
         }
         Ok(())
     }

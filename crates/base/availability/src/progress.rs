@@ -1,9 +1,10 @@
 //! How far the node has compared its batches with the finalized blocks.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{ChainId, Height};
+use interlane_primitives::{ChainId, Height, HistoryTable};
 
 /// A finalized block, after which a comparison continues.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -36,6 +37,8 @@ pub(crate) struct Progress {
     pub pins: Option<Pins>,
     /// Whether nothing has invalidated the pass that is about to set `pins`.
     pub is_pinning: bool,
+    /// The newest finalized height at which the node held every certified snapshot, with the table there. It is not stored.
+    pub held_table: Option<(Height, Arc<HistoryTable>)>,
 }
 
 impl Progress {

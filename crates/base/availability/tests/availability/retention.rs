@@ -168,7 +168,13 @@ fn a_started_member_is_unready_until_its_earlier_signals_have_expired_and_it_has
         assert!(simulation.runtime().now() - started_at > signal_lifetime);
 
         let member = group.start_member(3).await;
+        simulation.wait_until(TIMEOUT, || member.get_readiness().is_ok()).await;
         group.certify_snapshot(0).await;
+        simulation.sleep(Duration::from_secs(1)).await;
+        let started = group.start_member(2).await;
+        simulation.wait_until(TIMEOUT, || has_all_batches(&started)).await;
+        // Only a member that has held every earlier snapshot since its start has an interval to fetch a new one.
+        assert!(started.get_readiness().is_err() && member.get_readiness().is_ok());
         simulation.sleep(TIMEOUT).await;
         assert!(has_all_batches(&member) && member.get_readiness().is_err());
     });
