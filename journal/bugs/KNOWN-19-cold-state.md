@@ -10,3 +10,5 @@ interlane-bench run workloads/growing-state.toml --rate-scale 0.5 --time-scale 0
 [The node's entry](../decisions/state-in-nodes.md#where-the-time-goes-without-the-page-cache) has the figures and the next steps.
 
 With the default settings, [one full run](../decisions/time-budget-state-on-disk.md#ten-minutes-of-a-growing-state) kept the rate, but missed its p99 because of 50 slow seconds.
+
+Those runs had exports that read the whole state. [Exports now read only the changes](../decisions/certified-snapshots.md).

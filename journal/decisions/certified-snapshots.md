@@ -44,3 +44,36 @@ The alternatives were rejected by reasoning, and none was built.
 - **"A snapshot with a corrupt file is dropped and copied again."** If each member had lost another file, none would serve the rest. A damaged snapshot now stays, and only stops counting as held.
 - **"Members pull the newest height."** If a pull outlasts the interval, they skip different heights and never sign the same one. They now take multiples of a power of two intervals that covers their pulls.
 - The benchmark hung twice, waiting for a batch to be pruned. A storage node never deletes its newest segment, and pinned batches are copied there.
+
+## Results
+
+`cargo bench -p interlane-snapshot`, with 1 GiB for states and values of 8 bytes. Validators, one storage node and the rebuilt verifier are the real services in one process.
+The blocks are synthetic, and each changes one key range, so this says nothing about the speed of execution. The step `grow` ran once, on 20 cores with a load average of 120 to 250 from other work.
+
+| Keys, millions | Changed | Export, s | Certified after, s | Sent, B/changed key | Stored, B/key | Pruned up to height |
+|---|---|---|---|---|---|---|
+| 30 | 30 | 0.07 | 55 | 41.00 | 41.0 | 3,072 |
+| 60 | 30 | 0.11 | 82 | 41.00 | 61.5 | 6,400 |
+| 90 | 30 | 0.15 | 120 | 41.00 | 68.3 | 11,264 |
+| 120 | 30 | 0.33 | 159 | 41.00 | 41.0 | 16,640 |
+| 120 | 1.2 | 0.27 | 83 | 41.00 | 41.4 | 19,456 |
+
+A key and its value have 40 bytes, and sorting could save about 3. The rate limit alone takes 49 s for 30 million keys. The rest of that column is mostly reading and hashing the whole state on starved cores,
+because uniform changes touch every chunk. The second and third rows were measured before the previous snapshot was deleted.
+
+| `rebuild`, three runs on 12 reserved cores and a shared disk | 1 | 2 | 3 | Limit, counted |
+|---|---|---|---|---|
+| Ready, s | 40.9 | 32.7 | 30.1 | 6: 4.9 GB written twice at 1.6 GB/s. 40 on a link of 1 Gbit/s |
+| Its first commitment is final, s | 42.0 | 33.0 | 30.3 | |
+| CPU of the whole process, s: user, kernel | 117, 150 | 113, 137 | 104, 128 | |
+| Its peak memory, GiB | 1.4 | 1.3 | 1.3 | |
+
+All but 0.6 s is the download and load. We stopped there, because a real link is slower than that. The kernel's share was not examined, and neither was the cost of the download's second copy.
+
+## Limits
+
+- **A storage node reads and hashes every changed chunk whole**, so each snapshot of a busy chain costs time in proportion to its state. Stored bucket hashes would help only below about one change in a hundred keys.
+- **A load holds the unresolved messages in memory**, because the history imports them in one batch. Their transfer and their storage are chunked.
+- **A peer's last checkpoint usually has that one source.** Only snapshots at snapshot heights, and those of idle chains, come from several.
+- **A verifier that has lost its capture of a height**, by a restart, serves the next one. Its changes are not lost.
+- **The cost of the change files under load** was not measured apart, and `growing-state.toml` was not run again for this entry.
