@@ -12,8 +12,14 @@ fn simulate_options(options: &str) -> Report {
 
 #[test]
 fn three_regions_add_little_to_the_network_limit() {
-    let report = simulate_options("--layout three-regions");
-    assert!(report.latencies.get_percentile(50) <= 920 && report.latencies.get_percentile(99) <= 1_050, "{report}");
+    // A seed fixes the phase of the cuts against the blocks, which moves a percentile by up to a block.
+    let threads = [1, 2, 3, 4, 5].map(|seed| std::thread::spawn(move || simulate_options(&format!("--seed {seed}"))));
+    let reports = threads.map(|thread| thread.join().unwrap());
+    for (percent, max_median_ms) in [(50, 905), (99, 1_020)] {
+        let mut latencies_ms = reports.each_ref().map(|report| report.latencies.get_percentile(percent));
+        latencies_ms.sort_unstable();
+        assert!(latencies_ms[2] <= max_median_ms, "percentile {percent}: {latencies_ms:?}");
+    }
 }
 
 #[test]
@@ -37,4 +43,10 @@ fn payments_continue_without_the_leading_sequencers_region() {
     let report = simulate_options("--layout five-regions --fault dead-region");
     assert!(report.counters.sum_matching("epoch_votes") > 0, "{report}");
     assert!(report.max_stall_ms <= 3_000 && report.latencies.get_percentile(100) <= 5_000, "{report}");
+}
+
+#[test]
+fn attestations_reach_the_proposers_although_a_third_of_them_stop() {
+    let report = simulate_options("--validator-count 10 --storage-count 4 --fault dead-third");
+    assert!(report.latencies.get_percentile(50) <= 1_600 && report.latencies.get_percentile(100) <= 2_500, "{report}");
 }
