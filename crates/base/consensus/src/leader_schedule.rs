@@ -11,7 +11,7 @@ use commonware_consensus::types::{Round, TermLength, ViewDelta};
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_utils::Participant;
 use commonware_utils::ordered::Set;
-use interlane_primitives::ValidatorEpoch;
+use interlane_primitives::{ValidatorEpoch, get_proposer_index};
 
 use crate::certificate::Scheme;
 
@@ -54,9 +54,8 @@ impl LeaderSchedule {
         self.terms.length().get()
     }
 
-    /// Each epoch starts one validator further, so that short epochs do not all have the same leaders.
     pub fn get_leader_index(&self, view: u64) -> usize {
-        (view.div_ceil(self.get_term_length()).wrapping_add(self.epoch_number) % self.validator_count) as usize
+        get_proposer_index(self.epoch_number, self.validator_count, self.get_term_length(), view)
     }
 
     /// Returns the last view that a nullification of `view` skips.

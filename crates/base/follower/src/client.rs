@@ -22,6 +22,7 @@ use tracing::debug;
 
 use crate::discovery::{Discovery, select_no_chains};
 use crate::newest_finalization::NewestFinalization;
+use crate::next_proposers::list_next_proposers;
 use crate::{BaseBlock, BaseFeed, BaseView, FetchError, FinalizedState, LightClient, VerificationError};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -88,6 +89,19 @@ impl BaseClient {
         let pending = registry.find_pending_members(NodeGroup::Validators).map_or(&[][..], |pending| &pending.members);
         recipients.append(&mut pending.iter().copied().filter(|node| !recipients.contains(node)).collect());
         recipients
+    }
+
+    /// Returns those of [`Self::list_recipients`] that are expected to propose in the next few terms. The caller must turn
+    /// to all of them if its operation stays out of the blocks.
+    pub fn list_next_proposers(&self) -> Vec<NodeId> {
+        let (epoch, block_time_ms) = (self.get_epoch(), self.light_client().parameters().block_time_ms);
+        let is_changing = self.0.newest_registry.lock().1.find_pending_members(NodeGroup::Validators).is_some();
+        let certificate = self.0.newest_finalization.decode_certificate();
+        let is_connected = |node| self.network().is_connected(node);
+        certificate
+            .filter(|certificate| certificate.epoch == epoch.number && !is_changing)
+            .and_then(|certificate| list_next_proposers(&epoch, block_time_ms, certificate.view, is_connected))
+            .unwrap_or_else(|| self.list_recipients())
     }
 
     /// Asks `validator`, which has failed a request, in the background whether it has been replaced.

@@ -9,6 +9,7 @@ mod discovery;
 mod error;
 mod feed;
 mod newest_finalization;
+mod next_proposers;
 mod source_selection;
 mod update_queue;
 mod watch;

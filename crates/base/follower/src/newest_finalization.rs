@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_network::Network;
-use interlane_primitives::{Bytes, Hash};
+use interlane_primitives::{Bytes, Hash, LogCertificate, codec};
 use interlane_runtime::{Directory, Task, decode_with_checksum, encode_with_checksum};
 use interlane_wire::log::GetNewestFinalization;
 use parking_lot::Mutex;
@@ -48,6 +48,10 @@ impl NewestFinalization {
         {
             *newest = Some((log_index, block.hash, certificate.clone()));
         }
+    }
+
+    pub fn decode_certificate(&self) -> Option<LogCertificate> {
+        codec::decode(&self.0.lock().as_ref()?.2).ok()
     }
 
     async fn write_changes(self, network: Network, directory: Directory) {

@@ -32,6 +32,13 @@ impl ConsensusParameters {
     }
 }
 
+/// Returns the index, among the sorted validators of epoch `epoch_number`, of the one that proposes in `view`.
+///
+/// Each epoch starts one validator further, so that short epochs do not all have the same leaders.
+pub fn get_proposer_index(epoch_number: u64, validator_count: u64, term_length: u64, view: u64) -> usize {
+    (view.div_ceil(term_length).wrapping_add(epoch_number) % validator_count) as usize
+}
+
 impl Default for ConsensusParameters {
     fn default() -> Self {
         Self { term_length: 1, round_trip_ms: 0 }

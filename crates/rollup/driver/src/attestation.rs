@@ -1,4 +1,4 @@
-//! Signs the commitments of all hosted chains together, and sends them to every validator.
+//! Signs the commitments of all hosted chains together, and sends them to the validators that may include them.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -14,20 +14,24 @@ use crate::context::NodeContext;
 
 /// Least time between two signatures. The blocks of one slot finish within about this time.
 const MIN_SIGNING_INTERVAL: Duration = Duration::from_millis(2);
-/// Every validator receives every attestation, so the interval grows with the network. This allows all verifiers
+/// In one region every validator receives every attestation, so the interval grows with the network. This allows all verifiers
 /// together 5,000 signatures a second. See `journal/decisions/busy-rollups.md`.
 const SIGNING_INTERVAL_PER_VERIFIER: Duration = Duration::from_micros(200);
 
 /// The commitments that were computed since the last signature.
 #[derive(Default)]
 pub(crate) struct ReportQueue {
-    reports: Mutex<Vec<CommitmentReport>>,
+    /// With whether any of them is overdue.
+    reports: Mutex<(Vec<CommitmentReport>, bool)>,
     pushed: Notify,
 }
 
 impl ReportQueue {
-    pub fn push_report(&self, report: CommitmentReport) {
-        self.reports.lock().push(report);
+    /// A report that `is_overdue` goes to all validators, and not only to the next proposers.
+    pub fn push_report(&self, report: CommitmentReport, is_overdue: bool) {
+        let (reports, has_overdue_report) = &mut *self.reports.lock();
+        reports.push(report);
+        *has_overdue_report |= is_overdue;
         self.pushed.notify_one();
     }
 }
@@ -38,14 +42,12 @@ pub(crate) async fn post_attestations(node: Arc<NodeContext>, queue: Arc<ReportQ
     let mut interval = compute_signing_interval(&registry);
     loop {
         queue.pushed.notified().await;
-        let reports = std::mem::take(&mut *queue.reports.lock());
+        let ((reports, is_overdue), client) = (std::mem::take(&mut *queue.reports.lock()), &node.base_client);
+        let recipients = if is_overdue { client.list_recipients() } else { client.list_next_proposers() };
         for reports in split_reports(&reports) {
             let commitment_hashes = reports.iter().map(|report| report.commitment.compute_hash()).collect();
             let attestation = Arc::new(network.key().sign(network.network_id(), Attestation { commitment_hashes }));
-            network.broadcast(
-                &node.base_client.list_recipients(),
-                &PostAttestation { attestation, reports: reports.to_vec() },
-            );
+            network.broadcast(&recipients, &PostAttestation { attestation, reports: reports.to_vec() });
         }
         if !Arc::ptr_eq(&registry, &node.get_registry()) {
             registry = node.get_registry();

@@ -38,3 +38,9 @@ fn payments_continue_without_the_leading_sequencers_region() {
     assert!(report.counters.sum_matching("epoch_votes") > 0, "{report}");
     assert!(report.max_stall_ms <= 3_000 && report.latencies.get_percentile(100) <= 5_000, "{report}");
 }
+
+#[test]
+fn attestations_reach_the_proposers_although_a_third_of_them_stop() {
+    let report = simulate_options("--validator-count 10 --storage-count 4 --fault dead-third");
+    assert!(report.latencies.get_percentile(50) <= 1_600 && report.latencies.get_percentile(100) <= 2_500, "{report}");
+}

@@ -79,7 +79,7 @@ impl ChainDriver {
         loop {
             let wait_for_repeat = async {
                 self.chain.wait_until(find_repeat).await;
-                self.node.runtime.sleep(REPEAT_INTERVAL + 2 * self.node.get_registry().get_round_trip()).await;
+                self.node.runtime.sleep(self.get_repeat_interval()).await;
                 Vec::from_iter(find_repeat(&self.chain.read_progress()))
             };
             let (blocks, is_new) = tokio::select! {
@@ -104,7 +104,12 @@ impl ChainDriver {
         let Some(newest) = blocks.last() else { return };
         self.hash_blocks(vec![newest.clone()]).await;
         let releases = blocks.iter().flat_map(|block| &block.executed.releases).copied().collect();
-        self.reports.push_report(newest.compute_report().clone().with_releases(releases));
+        let is_overdue = self.node.runtime.now() - blocks[0].executed_at >= 2 * self.get_repeat_interval();
+        self.reports.push_report(newest.compute_report().clone().with_releases(releases), is_overdue);
+    }
+
+    fn get_repeat_interval(&self) -> Duration {
+        REPEAT_INTERVAL + 2 * self.node.get_registry().get_round_trip()
     }
 
     /// Sets the report of each of `blocks`. They share a job, so that a chain that is behind queues for a thread once.
