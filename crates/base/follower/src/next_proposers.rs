@@ -2,8 +2,9 @@
 
 use interlane_primitives::{NodeId, ValidatorEpoch, get_proposer_index};
 
-/// The terms, from that of the newest certificate, whose proposers are listed. A follower is up to a term behind.
-const TERM_COUNT: usize = 4;
+/// The terms, from that of the newest certificate, whose proposers are listed. A follower is up to a term behind,
+/// and a validator that has just stopped still looks connected.
+const TERM_COUNT: usize = 6;
 
 /// Returns the proposers from `view` on, until [`TERM_COUNT`] of them pass `is_connected`. The others' terms may be skipped.
 ///
@@ -17,7 +18,7 @@ pub(crate) fn list_next_proposers(
     let (term_length, round_trip_ms) = (u64::from(epoch.parameters.term_length), epoch.parameters.round_trip_ms.into());
     let has_long_terms =
         term_length > 1 && (1..=term_length.saturating_mul(block_time_ms) / 2).contains(&round_trip_ms);
-    if !has_long_terms || epoch.validators.len() <= 2 * TERM_COUNT {
+    if !has_long_terms || epoch.validators.len() <= TERM_COUNT + 2 {
         return None;
     }
     let mut validators = epoch.validators.clone();
@@ -35,7 +36,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn lists_four_connected_proposers_and_those_between_them() {
+    fn lists_six_connected_proposers_and_those_between_them() {
         let list_indexes = |validator_count: u8, round_trip_ms, is_connected: fn(u8) -> bool| {
             let validators = (0..validator_count).rev().map(|index| NodeId(Hash::repeat_byte(index))).collect();
             let parameters = ConsensusParameters::for_round_trip(round_trip_ms, 50);
@@ -43,8 +44,8 @@ mod tests {
             let proposers = list_next_proposers(&epoch, 50, 49, |node| is_connected(node.0[0]))?;
             Some(Vec::from_iter(proposers.iter().map(|node| node.0[0])))
         };
-        assert_eq!(list_indexes(10, 140, |_| true), Some(vec![8, 9, 0, 1]));
-        assert_eq!(list_indexes(10, 140, |index| ![9, 0].contains(&index)), Some(vec![8, 9, 0, 1, 2, 3]));
+        assert_eq!(list_indexes(10, 140, |_| true), Some(vec![8, 9, 0, 1, 2, 3]));
+        assert_eq!(list_indexes(10, 140, |index| ![9, 0].contains(&index)), Some(vec![8, 9, 0, 1, 2, 3, 4, 5]));
         assert_eq!(list_indexes(10, 140, |index| index < 3), None);
         for (validator_count, round_trip_ms) in [(7, 140), (10, 0), (10, 40), (10, 5_000)] {
             assert_eq!(list_indexes(validator_count, round_trip_ms, |_| true), None);

@@ -12,8 +12,14 @@ fn simulate_options(options: &str) -> Report {
 
 #[test]
 fn three_regions_add_little_to_the_network_limit() {
-    let report = simulate_options("--layout three-regions");
-    assert!(report.latencies.get_percentile(50) <= 920 && report.latencies.get_percentile(99) <= 1_050, "{report}");
+    // A seed fixes the phase of the cuts against the blocks, which moves a percentile by up to a block.
+    let threads = [1, 2, 3, 4, 5].map(|seed| std::thread::spawn(move || simulate_options(&format!("--seed {seed}"))));
+    let reports = threads.map(|thread| thread.join().unwrap());
+    for (percent, max_median_ms) in [(50, 905), (99, 1_020)] {
+        let mut latencies_ms = reports.each_ref().map(|report| report.latencies.get_percentile(percent));
+        latencies_ms.sort_unstable();
+        assert!(latencies_ms[2] <= max_median_ms, "percentile {percent}: {latencies_ms:?}");
+    }
 }
 
 #[test]
