@@ -27,7 +27,7 @@ Terms, as a parameter of the validator epoch. In the prototype they were a local
 the term length, the lookahead, the validators' margin and the sequencers' timeouts. Without it all of them have their old values, so one region is unchanged.
 
 The costs: a proposer can censor for a term, so sequencers must wait that long before they blame their leader (600 ms instead of 150); and a validator that has lost its journal waits
-for 26 views instead of 4, in which a lying survivor of a forced rejoin can hide more.
+for 32 views instead of 4, in which a lying survivor of a forced rejoin can hide more.
 
 ## Results
 
@@ -42,11 +42,4 @@ The audit was clean.
 | p99, healthy | 1,476 | 1,400 |
 | p99, one validator dead | 1,823 | 1,600 |
 
-**Both bounds are missed.** The prototype's clients had no delay, and these do. Over the whole run a storage certificate took 118 ms on average, and a slot's inclusion with its commitment 235. These remedies are estimates, and none is built:
-
-- A batch can cross regions three times before its slot: to its batcher, to a storage quorum and back, and to the leader. From the remotest batcher that is 220 ms, and from one beside the leader in the central region 130;
-  with a validator of that region dead, 260 and 150. The placement knows no distances.
-- Storage nodes could send their signatures straight to the leader, for about 50 ms.
-- A dead leader's term costs a nullification, and the next leader starts without a lead. With seven validators that recurs every 2.8 s.
-
-A slow validator, 40 validators and the loss of a region were not measured.
+Terms alone missed both bounds. [Removing crossings from a payment's path](region-latency.md) met them; see also [40 validators](validator-traffic.md).

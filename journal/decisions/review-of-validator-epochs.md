@@ -29,7 +29,8 @@ Reading found no way to a double vote, or to a change of members by governors al
    because drafts start from the pending members. That is the command for a leak, so it must name `cancel-members`.
 
 All three are fixed, each with a test. The idle service finishes its scan; a proposer counts only signals that arrived within 1.5 s; and the
-command names `cancel-members`. A faulty proposer can still use an older signal, so do not stop more than f new validators while their change is pending.
+command names `cancel-members`. Validators now also refuse a faulty proposer's signal that is older than about 2 s, counted in blocks. Heights stand still during a halt,
+so a signal from just before one stays valid just after it: do not stop more than f new validators while their change is pending.
 
 ## Not tried
 

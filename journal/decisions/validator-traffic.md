@@ -5,3 +5,46 @@
 The simulator charges nothing for CPU, and one machine cannot run 40 validators with 50 ms blocks beside the reference load.
 Do they keep that block time across three regions, healthy and with 13 dead, and what does each send and compute for a block?
 The smallest cluster that answers it gives each validator two cores of its own: 59 servers and three clients, with 178 cores.
+
+## Changes
+
+- Every validator assembles the log's certificates from the votes anyway. It now sends one to three peers, and to the others only if no later one follows. Their signatures are verified as a batch.
+- A follower keeps two feeds and tries a third, instead of f+1. It returns to f+1 after a gap.
+- An attestation goes to the proposers of six terms, instead of to all. Four terms were too few with 13 dead: the simulated p99 rose from 1,621 to 1,861 ms.
+- Blocks travel compressed between regions.
+
+In the simulator, at light load, a validator's consensus messages fell from 150 to 19 kB a block and its feeds from 63 to 10. The p50 / p99 fell from 1,042 / 1,254 to 879 / 988 ms.
+
+## Results on separate machines
+
+`forty-validators.toml` at 30,000 tx/s, on virtual machines with round trips of 80, 100 and 140 ms. The "dead" validators were paused. Each row is one run, in which attestations went to four terms.
+The machines were chosen from a larger set, leaving out those whose hosts withheld the most CPU. The second run was not audited; the first one's audit was clean.
+
+| Validators in the regions | p50 | p99 healthy, one dead, 13 dead (ms) | Cores withheld from a validator's two: mean, worst |
+|---|---|---|---|
+| 14, 13, 13 | 1,159 | 1,767, 1,821, 6,989 | 0.15, 1.19 |
+| 17, 13, 10 | 1,076 | 1,405, 1,492, 3,738 | 0.14, 0.90 |
+| Required | | 1,400, 1,600, 2,000 | |
+
+**The latency bounds are missed.** The bound of 200 kB for each block holds only while blocks keep their pace.
+
+| For each block | 14, 13, 13 | With 13 dead | 17, 13, 10 | With 13 dead |
+|---|---|---|---|---|
+| Interval (ms) | 55 | 124 | 52 | 88 |
+| Sent by a validator: mean, worst (kB) | 109, 178 | 300, 434 | 95, 188 | 181, 246 |
+| Of the mean: feeds, blocks, votes and certificates | 51, 29, 21 | 189, 46, 44 | 39, 27, 20 | 104, 37, 27 |
+| On its interface, with all headers: mean, worst | 132, 225 | 317, 495 | 122, 239 | 200, 321 |
+| Its CPU time (ms) | 25 | 41 | 23 | 31 |
+
+- With 14, 13 and 13, the two nearest regions are exactly a quorum, so their slowest validator or the third region sets the pace. With 17, 13 and 10 they have three to spare. Both layouts halt without the first region, and survive the loss of either other.
+- With 13 dead, every vote is needed. In both runs one live validator lost up to 75% of its CPU to its host for seconds at a time, and in the first its syncs took 7 to 25 ms. A voter makes about seven syncs in series for a view.
+  In the second run's seconds without such a stall, the p99 was 1,650 to 1,930 ms. No run shows whether dedicated machines meet the bound.
+- Gaps between blocks return followers to f+1 feeds, which is most of the added traffic with 13 dead.
+
+Three earlier runs were no better. Without the routing of attestations, a validator sent 161 kB on average and up to 250. Four cores each were worse than two, since the hosts then withheld 0.7 to 0.9 on average.
+A run with terms of 16 views says nothing about them: a starved validator was 1,300 blocks behind when the 13 stopped, so the log halted for 10 s.
+
+## Next steps
+
+- Sync only before a vote is sent. That changes the argument for safety after a crash, so it needs a review.
+- Add feeds one at a time after a gap.
