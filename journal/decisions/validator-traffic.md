@@ -10,7 +10,7 @@ The smallest cluster that answers it gives each validator two cores of its own: 
 
 - Every validator assembles the log's certificates from the votes anyway. It now sends one to three peers, and to the others only if no later one follows. Their signatures are verified as a batch.
 - A follower keeps two feeds and tries a third, instead of f+1. It returns to f+1 after a gap.
-- An attestation goes to the proposers of six terms, instead of to all. Four terms were too few with 13 dead: the simulated p99 rose from 1,621 to 1,861 ms.
+- An attestation goes to the proposers of six terms, instead of to all. Four terms were too few with 13 dead: the simulated p99 rose from 1,621 to 1,861 ms. With six it is 1,620.
 - Blocks travel compressed between regions.
 
 In the simulator, at light load, a validator's consensus messages fell from 150 to 19 kB a block and its feeds from 63 to 10. The p50 / p99 fell from 1,042 / 1,254 to 879 / 988 ms.
