@@ -60,7 +60,8 @@ Nodes prune at once, and are rebuilt in any order, on a new and on an upgraded n
 | The wait for an upgraded chain's first snapshot | The old snapshot is deleted while the inputs before it are already gone |
 
 **The simulator** runs the real nodes through every order of rebuilds, with a frozen rollup and lying sources. All 120 orders passed at the first attempt, with 323 pinned inputs, 54,000 altered responses and 40 upgraded networks.
-A seed takes about 33 CPU-seconds in a build with little optimization.
+A seed takes about 33 CPU-seconds in a build with little optimization. Two planted bugs, one in which validators pin no input and one in which storage nodes pin no batch, each failed both of two seeds:
+a rebuilt node never became ready.
 
 ## Failures and wrong guesses
 
@@ -74,6 +75,7 @@ A seed takes about 33 CPU-seconds in a build with little optimization.
   the word of the same verifiers, so the inputs after them may be gone, and validators could never complete their pins. Passing it unasked would lose a rollup that has only lost its nodes. So that is an explicit change.
 - Readiness first needed every certified snapshot at all times. The slowest member then turned unready at each certificate, until its own transfer ended. The model's running nodes never copy anything, so only a rebuilt node needs
   that rule. The others now have one interval.
+- A simulated latency test with one seed failed on the new code: its p99 was 1,060 ms, against a limit of 1,050. Over twelve seeds the mean was 893 ms, and 895 ms before, so the added tasks had only changed that seed's schedule. The test now takes a median of five seeds, with lower limits.
 
 ## Costs and limits
 
