@@ -13,7 +13,7 @@ use interlane_runtime::JobClass;
 use interlane_signatures::compute_keccak_hashes;
 use rayon::prelude::*;
 
-use super::queue::{JOB_SIZE, Request};
+use super::queue::{JOB_SIZE, MAX_JOBS, Request};
 use crate::pool::{Candidate, get_footprint};
 use crate::{AdmissionError, ChainPool, SubmitOptions};
 
@@ -68,10 +68,15 @@ impl ChainPool {
     }
 
     /// Runs the chain's own jobs, while it has enough requests for them.
+    ///
+    /// A flooded chain runs one at a time. Retries bring the flood to all its nodes, whose jobs would leave no CPU time to
+    /// the threads that answer clients and serve other chains.
     async fn run_jobs(self: &Arc<Self>) -> Infallible {
         let mut jobs = FuturesUnordered::new();
         loop {
-            while let Some(requests) = self.admission.queue.lock().take_job(jobs.len()) {
+            while (jobs.is_empty() || (jobs.len() < MAX_JOBS && !self.is_flooded()))
+                && let Some(requests) = self.admission.queue.lock().take_job()
+            {
                 let job = vec![ChainRequests { chain: self.clone(), requests }];
                 jobs.push(
                     self.context

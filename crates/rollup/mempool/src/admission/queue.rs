@@ -109,8 +109,8 @@ impl RequestQueue {
     }
 
     /// Returns the requests of the chain's next job, if there are enough.
-    pub fn take_job(&mut self, running_count: usize) -> Option<Vec<Request>> {
-        if running_count >= MAX_JOBS || self.size < JOB_SIZE {
+    pub fn take_job(&mut self) -> Option<Vec<Request>> {
+        if self.size < JOB_SIZE {
             return None;
         }
         let remaining_size = self.size - JOB_SIZE;

@@ -154,6 +154,13 @@ impl ChainPool {
         pool.has_recent_refusal(now) || pool.get_oldest_outgoing_time().is_some_and(|time| now > time + OVERLOAD_WAIT)
     }
 
+    /// Returns whether the chain's commitments are late, and it has recently refused transactions unchecked.
+    pub(crate) fn is_flooded(&self) -> bool {
+        let now = self.context.runtime.now();
+        let is_saturated = self.overload.lag.lock().is_saturated(now);
+        is_saturated && self.lock_pool().has_recent_refusal(now)
+    }
+
     fn get_pressure(&self, now: Instant) -> Pressure {
         let observed_at = self.overload.lag.lock().get_observation_time();
         if now >= observed_at + LOAD_LIFETIME || observed_at == Instant::default() {

@@ -208,6 +208,23 @@ fn gapped_retries_are_refused_unchecked_only_while_the_chain_is_saturated() {
 }
 
 #[test]
+fn a_chain_is_flooded_only_while_it_is_saturated_and_refuses() {
+    run_node(async |node| {
+        let options = node.create_waste().await;
+        node.chain.measure_load(node.runtime.now());
+        assert!(!node.chain.is_flooded());
+        assert_eq!(node.chain.submit_for_client(&sign_transfers(1, 0..2), options).await, [REFUSAL; 2]);
+        assert!(node.chain.is_flooded());
+        // Its one job still admits other clients.
+        let results = node.chain.submit_for_client(&sign_transfers(2, 0..1_000), create_options(1, false)).await;
+        assert!(results.iter().all(Result::is_ok));
+        *node.source.commit_lag.lock() = Duration::ZERO;
+        node.sleep_ms(2_100).await;
+        assert!(!node.chain.is_flooded());
+    });
+}
+
+#[test]
 fn queued_bytes_are_not_refused_to_a_call_that_does_not_opt_in() {
     run_node(async |node| {
         let options = node.create_waste().await;
