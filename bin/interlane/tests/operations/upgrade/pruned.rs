@@ -165,6 +165,12 @@ async fn unresolved_messages_survive_the_first_floor_and_the_loss_of_every_rollu
     network.check_recording().await;
     network.rebuild_nodes(is_rollup_node).await;
     check_answers(&network.release.recording.state_answers).await;
+    // A replay from the floor ends the backfill, although no start reaches back to the nodes' retention.
+    let verifier = network.release.network.nodes.iter().find(|node| node.role == Role::Verifier).unwrap();
+    for rollup in &network.release.network.rollups {
+        wait_for_metric(verifier, &format!("interlane_rollup_backfill_pending{{chain=\"{}\"}} 0", rollup.chain_id))
+            .await;
+    }
     network.resolve_recorded_messages().await;
 }
 
