@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_execution::Allocation;
 use interlane_launcher::{NodeSetup, Services, Settings};
 use interlane_network::Network;
-use interlane_primitives::Height;
+use interlane_primitives::{Height, HistoryPolicy};
 use interlane_rpc_types::Role;
 use interlane_runtime::simulation::{FileDamage, START_TIME_MS, Simulation};
 use interlane_runtime::{ExitRequest, Runtime};
@@ -39,6 +39,12 @@ impl Cluster {
         // Short windows let the validators prune early.
         let parameters = &mut keys.genesis.parameters;
         (parameters.proof_window, parameters.max_unfinalized_blocks) = (100, 100);
+        if retention_ms.is_some() {
+            // Two steps of the floor.
+            let retention_ms = Some(512 * parameters.block_time_ms);
+            keys.genesis.registry.rules.history =
+                HistoryPolicy { retention_ms, snapshot_interval_ms: 1, ..HistoryPolicy::default() };
+        }
         keys.genesis.registry.chains[0].genesis = Allocation::default().compute_genesis().unwrap();
         let mut cluster = Self { simulation, keys, retention_ms, processes: Vec::new() };
         cluster.processes = (0..HOSTS.len()).map(|index| cluster.start_process(index)).collect();
