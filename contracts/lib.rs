@@ -40,6 +40,8 @@ impl Artifact {
 alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IGateway.sol");
 alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IReturnCallback.sol");
 
+alloy_sol_types::sol!("emulators/IEmulatedGateway.sol");
+
 alloy_sol_types::sol! {
     #[derive(Debug, PartialEq, Eq)]
     contract Shop {

@@ -8,6 +8,8 @@ import {Emulator} from "./Emulator.sol";
 /// supply, the decimals, the gas of a new key, a length in words, and that many words of `abi.encode(name, symbol)`.
 contract TokenEmulator is Emulator {
     uint256 private constant WRITE_GAS = 12_000;
+    /// Of a new slot in this EVM, and of what follows it.
+    uint256 private constant NEW_SLOT_GAS = 24_000;
 
     event Transfer(address indexed from, address indexed to, uint256 value);
     event Approval(address indexed owner, address indexed spender, uint256 value);
@@ -41,7 +43,7 @@ contract TokenEmulator is Emulator {
         returns (bool)
     {
         if (spender == address(0)) revert ERC20InvalidSpender(spender);
-        writeSlot(deriveAllowanceSlot(msg.sender, spender), value);
+        writeLastSlot(deriveAllowanceSlot(msg.sender, spender), value);
         emit Approval(msg.sender, spender, value);
         return true;
     }
@@ -52,6 +54,14 @@ contract TokenEmulator is Emulator {
         debitBalance(from, value);
         writeSlot(REGISTRY_SLOT, totalSupply() - value);
         emit Transfer(from, address(0), value);
+    }
+
+    /// Brings the amount of a message or a return onto the chain. The precompile has no such function.
+    function creditMessage(address to, uint256 value) external {
+        if (msg.sender != address(GATEWAY)) revert ERC20InvalidSpender(msg.sender);
+        writeSlot(uint160(to), balanceOf(to) + value);
+        writeSlot(REGISTRY_SLOT, totalSupply() + value);
+        emit Transfer(address(0), to, value);
     }
 
     function name() external view returns (string memory text) {
@@ -80,11 +90,11 @@ contract TokenEmulator is Emulator {
 
     function moveBalance(address from, address to, uint256 value) private {
         if (from == address(0)) revert ERC20InvalidSender(from);
-        if (to == address(0) || to == address(GATEWAY) || to.codehash == address(this).codehash) {
+        if (to == address(0) || to == address(GATEWAY) || isTokenAddress(to)) {
             revert ERC20InvalidReceiver(to);
         }
         debitBalance(from, value);
-        writeSlot(uint160(to), balanceOf(to) + value);
+        writeLastSlot(uint160(to), balanceOf(to) + value);
         emit Transfer(from, to, value);
     }
 
@@ -92,6 +102,13 @@ contract TokenEmulator is Emulator {
         uint256 balance = balanceOf(from);
         if (balance < value) revert ERC20InsufficientBalance(from, balance, value);
         writeSlot(uint160(from), balance - value);
+    }
+
+    /// A transaction's own call has no gas for a new slot, which the precompile gives it for free. Nothing else in that
+    /// transaction reads the slot, so the replay of a real one omits the write instead of failing.
+    function writeLastSlot(uint256 slot, uint256 value) private {
+        // solhint-disable-next-line avoid-tx-origin
+        if (gasleft() > NEW_SLOT_GAS || msg.sender != tx.origin || readSlot(slot) != 0) writeSlot(slot, value);
     }
 
     /// Returns the gas of replacing `previous`. A transaction's own call pays nothing more for a new key.

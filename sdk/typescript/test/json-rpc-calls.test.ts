@@ -54,8 +54,8 @@ test("calls and estimates use their fee fields", async () => {
 test("unsupported parameters are refused by name", async () => {
   const [request, blake2] = [{ from, to: from }, pad("0x09", { size: 20 })];
   for (const method of ["eth_call", "eth_estimateGas"]) {
-    await assertError(url, -32602, /^state overrides/, method, request, "latest", { [from]: { nonce: "0x1" } });
-    await assertError(url, -32602, /^block overrides/, method, request, "latest", null, { number: "0x1" });
+    await assertError(url, -32602, /unknown field `nonse`/, method, request, "latest", { [from]: { nonse: "0x1" } });
+    await assertError(url, -32602, /override blobBaseFee/, method, request, "latest", null, { blobBaseFee: "0x1" });
     await assertError(url, -32000, /authorizationList/, method, { ...request, authorizationList: [] });
     await assertError(network.base.rpcUrls[0], -32000, /does not run the precompiled/, method, { to: blake2 });
   }

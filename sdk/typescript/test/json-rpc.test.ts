@@ -227,12 +227,12 @@ test("a refused transaction gets an error that names the cause, and moves no fun
   assert.equal(await call("eth_getBalance", account.address, "pending"), balance);
 });
 
-test("a reverted call returns code 3 with its data, and overrides are refused", async () => {
+test("a reverted call returns code 3 with its data, and a token's code cannot be overridden", async () => {
   const overdraft = { from: createAddress(), ...buildTransfer(account.address) };
   for (const method of ["eth_call", "eth_estimateGas"]) {
     const { data } = await assertError(url, 3, /^execution reverted/, method, overdraft);
     assert.equal(decodeErrorResult({ abi: gatewayAbi, data }).errorName, "ERC20InsufficientBalance");
-    await assertError(url, -32602, /overrides/, method, overdraft, "latest", { [token]: { balance: "0x1" } });
+    await assertError(url, -32000, /cannot be overridden/, method, overdraft, "latest", { [token]: { code: "0x00" } });
   }
   assert.equal(await call("eth_estimateGas", { from: account.address, to: createAddress(), value: "0x1" }), "0x5208");
   assert.equal((await runTransaction(buildTransfer(createAddress(), 2n ** 127n))).status, "0x0");

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::{
     BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, Hash, Height, Inclusion, IndexSubtree,
-    QueueId,
+    Message, QueueId, ReturnReason,
 };
 
 use crate::Refusal;
@@ -21,6 +21,7 @@ crate::define_methods! {
     407: GetBlockSummaries => Vec<BlockSummary>,
     420: GetOutcomes => ChannelOutcomes,
     421: GetOutcomeProof => Bytes,
+    422: SimulateEntries => SimulatedHop,
 }
 
 /// Ranges in one [`GetDeliveries`].
@@ -152,6 +153,30 @@ pub struct GetOutcomeProof {
     pub destination: ChainId,
     pub source: ChainId,
     pub nonce: u64,
+}
+
+/// Call: what the last of `entries` would do on `chain` after the others, from a node that serves JSON-RPC.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SimulateEntries {
+    pub chain: ChainId,
+    /// The block whose state they start from. By default the newest speculative one.
+    pub block_number: Option<u64>,
+    pub entries: Vec<SimulatedEntry>,
+}
+
+/// A message, or with `return_reason` its return.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SimulatedEntry {
+    pub timestamp_ms: u64,
+    pub message: Message,
+    pub return_reason: Option<ReturnReason>,
+}
+
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+pub struct SimulatedHop {
+    /// A hop of `interlane_simulateRoute`.
+    pub json: String,
+    pub sent_messages: Vec<Message>,
 }
 
 /// Call: for each range, the longest delivery from its start that the protocol's limits allow.

@@ -5,16 +5,18 @@ use std::sync::Arc;
 use alloy_consensus::TxType;
 use alloy_eips::eip2930::AccessList;
 use alloy_primitives::U256;
-use interlane_primitives::{Address, Bytes, ChainIndex, Height, Registry, RulesVersion};
+use alloy_sol_types::SolCall;
+use interlane_primitives::{
+    Address, Bytes, ChainId, ChainIndex, GATEWAY_ADDRESS, Message, MessageId, Registry, RulesVersion,
+};
 use revm::context::TxEnv;
-use revm::context::result::{EVMError, HaltReason};
+use revm::context::result::HaltReason;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
-use crate::abi::describe_revert;
-use crate::evm::{CallOutcome, Machine};
-use crate::gas::MAX_CALL_GAS;
+use crate::abi::IRecipient::receiveMessageCall;
+use crate::abi::{decode_interoperable_address, describe_revert};
+use crate::evm::{CallOutcome, Overrides};
 use crate::ledger::validate_ledger_recipient;
-use crate::registry_view::RegistryPrefix;
 use crate::{ChainState, TransactionError};
 
 /// The block whose number and time a simulated call sees. The state is the same in both.
@@ -28,6 +30,8 @@ pub enum CallBlock {
 }
 
 /// An unsigned transaction to simulate. Its sender may be a contract, and its nonce is the sender's next one.
+///
+/// A call of `receiveMessage` from the gateway runs as the delivery of a message, whose gas limit is the call's.
 #[derive(Clone, Debug, Default)]
 pub struct CallRequest {
     pub from: Address,
@@ -35,7 +39,7 @@ pub struct CallRequest {
     pub to: Option<Address>,
     pub value: U256,
     pub input: Bytes,
-    /// By default, what the sender can pay for. Capped at [`MAX_CALL_GAS`].
+    /// By default, what the sender can pay for. Capped at [`crate::gas::MAX_CALL_GAS`].
     pub gas_limit: Option<u64>,
     /// With 0, the call pays no fee and reads a base fee of 0.
     pub max_fee_per_gas: u128,
@@ -46,6 +50,7 @@ pub struct CallRequest {
     pub timestamp_ms: u64,
     /// The list of the newest finalized base header, which prices the call's messages.
     pub drain_times_ms: Arc<[(ChainIndex, u64)]>,
+    pub overrides: Option<Arc<Overrides>>,
 }
 
 /// Why a simulated call failed. Each message starts as go-ethereum's does, because wallet libraries match on it.
@@ -61,6 +66,8 @@ pub enum CallError {
     ExceedsAllowance(u64),
     #[error(transparent)]
     Invalid(#[from] TransactionError),
+    #[error("the code of {0} cannot be overridden, because it is a precompile")]
+    OverriddenPrecompile(Address),
     #[error("the EVM failed: {0}")]
     Evm(String),
 }
@@ -80,83 +87,69 @@ fn describe_halt(reason: &HaltReason) -> String {
     message.to_owned()
 }
 
-impl ChainState {
-    /// Runs `request` with the chains, assets and rules of `registry`, and returns its output.
-    pub fn call(&self, request: &CallRequest, registry: &Registry) -> Result<Bytes, CallError> {
-        let affordable_gas = self.validate_call(request)?;
-        let gas_limit = request.gas_limit.unwrap_or(affordable_gas).min(MAX_CALL_GAS);
-        if request.gas_limit.is_some() && gas_limit > affordable_gas {
-            return Err(self.describe_insufficient_funds(request, gas_limit));
-        }
-        match run_call(&mut self.start_simulation(request, registry), request, gas_limit) {
-            Err(CallError::Invalid(TransactionError::GasLimitTooLow { minimum, .. })) if minimum > affordable_gas => {
-                Err(self.describe_insufficient_funds(request, minimum))
-            }
-            result => Ok(result?.output),
-        }
+impl CallRequest {
+    /// Returns the id and the message whose delivery this is, if it is the gateway's call of `receiveMessage`.
+    pub(crate) fn decode_delivery(&self, chain: ChainId) -> Option<(MessageId, Message)> {
+        let recipient = self.to.filter(|_| self.from == GATEWAY_ADDRESS)?;
+        let call = receiveMessageCall::abi_decode(&self.input).ok()?;
+        let (source, sender) = decode_interoperable_address(&call.sender)?;
+        let (amount, payload) = (self.value.try_into().ok()?, call.payload.0);
+        let message = Message { source, destination: chain, sender, recipient, amount, payload, ..Message::default() };
+        Some((call.receiveId, message))
     }
 
-    /// Applies the checks that do not depend on the gas limit, and returns how much gas the sender can pay for.
-    pub(crate) fn validate_call(&self, request: &CallRequest) -> Result<u64, CallError> {
-        let (max_fee, priority_fee) = (request.max_fee_per_gas, request.max_priority_fee_per_gas);
-        if self.is_ledger() {
-            validate_ledger_recipient(request.to, RulesVersion::NEWEST)?;
+    /// Applies the checks that do not depend on the gas limit, and returns how much gas `balance` pays for.
+    pub(crate) fn validate(&self, balance: U256, is_on_ledger: bool) -> Result<u64, CallError> {
+        let (max_fee, priority_fee) = (self.max_fee_per_gas, self.max_priority_fee_per_gas);
+        if is_on_ledger {
+            validate_ledger_recipient(self.to, RulesVersion::NEWEST)?;
         }
-        if request.to.is_none() && request.input.len() > MAX_INITCODE_SIZE {
-            return Err(TransactionError::InitCodeTooLarge { actual: request.input.len() }.into());
+        if self.to.is_none() && self.input.len() > MAX_INITCODE_SIZE {
+            return Err(TransactionError::InitCodeTooLarge { actual: self.input.len() }.into());
         }
         if priority_fee > max_fee {
             return Err(TransactionError::PriorityFeeTooHigh { priority_fee, max_fee }.into());
         }
-        let remainder = U256::from(self.get_account(request.from).balance).checked_sub(request.value);
-        let remainder = remainder.ok_or_else(|| self.describe_insufficient_funds(request, 0))?;
+        let remainder = balance.checked_sub(self.value).ok_or_else(|| self.describe_insufficient_funds(balance, 0))?;
         Ok(remainder.checked_div(U256::from(max_fee)).map_or(u64::MAX, |gas| gas.saturating_to()))
     }
 
-    pub(crate) fn describe_insufficient_funds(&self, request: &CallRequest, gas_limit: u64) -> CallError {
-        let cost = (U256::from(gas_limit) * U256::from(request.max_fee_per_gas)).saturating_add(request.value);
-        TransactionError::InsufficientFunds { balance: U256::from(self.get_account(request.from).balance), cost }.into()
+    pub(crate) fn describe_insufficient_funds(&self, balance: U256, gas_limit: u64) -> CallError {
+        let cost = (U256::from(gas_limit) * U256::from(self.max_fee_per_gas)).saturating_add(self.value);
+        TransactionError::InsufficientFunds { balance, cost }.into()
     }
 
-    pub(crate) fn start_simulation(&self, request: &CallRequest, registry: &Registry) -> Machine {
-        let header = self.header();
-        let anchor_height = match request.block {
-            CallBlock::Own => header.anchor.height,
-            CallBlock::Next => Height::MAX,
-        };
-        let view = self.get_registry_view(registry, RegistryPrefix::from_registry(registry, anchor_height));
-        let mut machine = Machine::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
-        machine.gateway().frozen_chains = registry.get_frozen_chains();
-        machine.gateway().drain_times_ms = request.drain_times_ms.clone();
-        match request.block {
-            CallBlock::Own => machine.use_parent_block(header),
-            CallBlock::Next => drop(machine.issue_new_assets(self)),
+    pub(crate) fn to_environment(&self, chain: ChainId, gas_limit: u64) -> TxEnv {
+        TxEnv {
+            tx_type: TxType::Eip1559 as u8,
+            caller: self.from,
+            gas_limit,
+            gas_price: self.max_fee_per_gas,
+            gas_priority_fee: Some(self.max_priority_fee_per_gas),
+            kind: self.to.into(),
+            value: self.value,
+            data: self.input.clone().into(),
+            chain_id: Some(chain.0),
+            access_list: self.access_list.clone(),
+            ..TxEnv::default()
         }
-        machine.enable_simulation(request.max_fee_per_gas > 0);
-        machine
     }
 }
 
-/// Runs `request` on a `machine` from [`ChainState::start_simulation`]. Any outcome but success is an error.
-pub(crate) fn run_call(machine: &mut Machine, request: &CallRequest, gas_limit: u64) -> Result<CallOutcome, CallError> {
-    let transaction = TxEnv {
-        tx_type: TxType::Eip1559 as u8,
-        caller: request.from,
-        gas_limit,
-        gas_price: request.max_fee_per_gas,
-        gas_priority_fee: Some(request.max_priority_fee_per_gas),
-        kind: request.to.into(),
-        value: request.value,
-        data: request.input.clone().into(),
-        chain_id: Some(machine.gateway().chain.0),
-        access_list: request.access_list.clone(),
-        ..TxEnv::default()
-    };
-    match machine.run_transaction(transaction) {
-        Ok(outcome) if outcome.is_success => Ok(outcome),
-        Ok(CallOutcome { halt_reason: Some(reason), .. }) => Err(CallError::Halted(reason)),
-        Ok(outcome) => Err(CallError::Reverted(outcome.output)),
-        Err(EVMError::Transaction(error)) => Err(CallError::Invalid(error.into())),
-        Err(error) => Err(CallError::Evm(error.to_string())),
+impl CallOutcome {
+    /// Turns any outcome but success into an error.
+    pub fn require_success(self) -> Result<Self, CallError> {
+        match self {
+            Self { is_success: true, .. } => Ok(self),
+            Self { halt_reason: Some(reason), .. } => Err(CallError::Halted(reason)),
+            Self { output, .. } => Err(CallError::Reverted(output)),
+        }
+    }
+}
+
+impl ChainState {
+    /// Runs `request` with the chains, assets and rules of `registry`, and returns its output.
+    pub fn call(&self, request: &CallRequest, registry: &Registry) -> Result<Bytes, CallError> {
+        Ok(self.start_simulation(request, registry)?.run_call(request)?.require_success()?.output)
     }
 }

@@ -53,22 +53,36 @@ impl BlockExecutor<'_> {
             match consumed {
                 Consumed::Void => {}
                 Consumed::Executable { id, message } => {
-                    let outcome = self.execute_message(id, message)?;
+                    let outcome = self.machine.execute_message(id, message)?;
                     let return_reason = (!outcome.is_success).then_some(ReturnReason::Reverted);
                     if return_reason.is_some() {
                         self.machine.gateway().channels.return_reverted(verified, id, message);
                     }
-                    self.settle_fee(message, &outcome, payee);
-                    self.push_message_receipt(id, message, return_reason, outcome);
+                    self.finish_message(id, message, return_reason, outcome, payee);
                 }
                 Consumed::Expired { id, message } => {
-                    self.settle_fee(message, &CallOutcome::default(), payee);
-                    self.push_message_receipt(id, message, Some(ReturnReason::Expired), CallOutcome::default());
+                    self.finish_message(id, message, Some(ReturnReason::Expired), CallOutcome::default(), payee);
                 }
-                Consumed::Returned(entry) => self.execute_return(delivery.queue().producer, index, entry)?,
+                Consumed::Returned(entry) => {
+                    self.receipts.extend(self.machine.execute_return(delivery.queue().producer, index, entry)?);
+                }
             }
         }
         Ok(())
+    }
+
+    fn finish_message(
+        &mut self,
+        id: MessageId,
+        message: &Message,
+        return_reason: Option<ReturnReason>,
+        outcome: CallOutcome,
+        payee: Option<Address>,
+    ) {
+        let [whole_gas, earned_gas] = self.machine.settle_fee(message, &outcome, payee);
+        self.load_gas += earned_gas;
+        self.forwarded_gas += whole_gas - earned_gas;
+        self.receipts.push(create_message_receipt(id, message, return_reason, outcome));
     }
 
     /// Precedes the entry at `offset`. The first messages were prefetched with the delivery's neighbors in its batch.
@@ -81,16 +95,18 @@ impl BlockExecutor<'_> {
             self.machine.prefetch_messages(&messages[offset..messages.len().min(offset + PREFETCH_ITEM_COUNT)]);
         }
     }
+}
 
+impl Machine {
     /// Credits and calls the recipient. After a failure, neither has happened.
-    fn execute_message(&mut self, id: MessageId, message: &Message) -> Result<CallOutcome, ExecutionError> {
+    pub(crate) fn execute_message(&mut self, id: MessageId, message: &Message) -> Result<CallOutcome, ExecutionError> {
         let &Message { recipient, amount, .. } = message;
         let Some(asset) = self.find_asset_address(message.asset) else {
             return Ok(CallOutcome::from_revert(IGateway::UnknownAsset { asset: Address::ZERO }.abi_encode()));
         };
         // Only a source whose verifiers lie sends a message over the limits.
         let (gas_limit, size) = (message.gas_limit, message.payload.len());
-        let has_limits = self.machine.gateway().registry.rules_version.has(Feature::IncomingMessageLimits);
+        let has_limits = self.gateway().registry.rules_version.has(Feature::IncomingMessageLimits);
         let mut outcome = if has_limits && gas_limit > MAX_MESSAGE_GAS {
             let error =
                 IGateway::GasLimitTooHigh { gasLimit: U256::from(gas_limit), maximum: U256::from(MAX_MESSAGE_GAS) };
@@ -99,17 +115,17 @@ impl BlockExecutor<'_> {
             let error = IGateway::PayloadTooLarge { size: U256::from(size), maximum: U256::from(MAX_PAYLOAD_BYTES) };
             CallOutcome::from_revert(error.abi_encode())
         } else if gas_limit == 0 {
-            self.machine.credit_balance(asset, recipient, amount);
+            self.credit_balance(asset, recipient, amount);
             CallOutcome { is_success: true, ..CallOutcome::default() }
-        } else if self.machine.has_code(recipient) {
+        } else if self.has_code(recipient) {
             self.call_recipient(id, message, asset)?
         } else {
             CallOutcome::from_revert(IGateway::RecipientHasNoCode { recipient }.abi_encode())
         };
         if outcome.is_success {
-            self.machine.gateway().flows.record_flow(Flow::Received, message.asset, amount, message.terms.is_none());
+            self.gateway().flows.record_flow(Flow::Received, message.asset, amount, message.terms.is_none());
             prepend_credit_log(&mut outcome, asset, recipient, amount);
-            if self.machine.gateway().registry.rules_version.has(Feature::PaymentLogs) {
+            if self.gateway().registry.rules_version.has(Feature::PaymentLogs) {
                 outcome.logs.push(encode_log(GATEWAY_ADDRESS, &describe_delivery(id, message, asset)));
             }
         }
@@ -125,8 +141,8 @@ impl BlockExecutor<'_> {
         let &Message { source, sender, recipient, amount, gas_limit, .. } = message;
         // The native asset arrives as the call's value.
         let (holder, value) = if asset.is_zero() { (GATEWAY_ADDRESS, amount) } else { (recipient, 0) };
-        self.machine.credit_balance(asset, holder, amount);
-        self.machine.gateway().current_message = Some(IGateway::getCurrentMessageReturn {
+        self.credit_balance(asset, holder, amount);
+        self.gateway().current_message = Some(IGateway::getCurrentMessageReturn {
             messageId: id,
             source: source.0,
             sender,
@@ -138,33 +154,35 @@ impl BlockExecutor<'_> {
         let input = receiveMessageCall { receiveId: id, sender, payload: message.payload.clone().into() }.abi_encode();
         let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
         let gas_price = IncomingFee::new(message).compute_gas_price();
-        let costs = message.terms.map(|terms| self.machine.gateway().registry.get_call_costs(terms.fee_change_count));
+        let costs = message.terms.map(|terms| self.gateway().registry.get_call_costs(terms.fee_change_count));
         let outcome = self.run_with_send_costs(costs, |machine| {
             machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))
         })?;
-        self.machine.gateway().current_message = None;
+        self.gateway().current_message = None;
         if !outcome.is_success {
-            self.machine.undo_credit(asset, holder, amount);
+            self.undo_credit(asset, holder, amount);
         }
         Ok(outcome)
     }
 
     /// From rules version 3 on, gives `run` the `costs` for which its gas limit was chosen, instead of the block's.
     fn run_with_send_costs<T>(&mut self, costs: Option<GasCosts>, run: impl FnOnce(&mut Machine) -> T) -> T {
-        if !self.machine.gateway().registry.rules_version.has(Feature::SendTimeGasCosts) {
-            return run(&mut self.machine);
+        if !self.gateway().registry.rules_version.has(Feature::SendTimeGasCosts) {
+            return run(self);
         }
-        let block_costs = self.machine.replace_gas_costs(costs);
-        let result = run(&mut self.machine);
-        self.machine.replace_gas_costs(block_costs);
+        let block_costs = self.replace_gas_costs(costs);
+        let result = run(self);
+        self.replace_gas_costs(block_costs);
         result
     }
 
     /// Pays out the fee of a consumed message, less the fees that the messages of its `outcome` carry on.
-    fn settle_fee(&mut self, message: &Message, outcome: &CallOutcome, payee: Option<Address>) {
-        let (fee, gateway) = (IncomingFee::new(message), self.machine.gateway());
+    ///
+    /// Returns the load gas of the whole fee, and of the part that this chain has earned.
+    pub(crate) fn settle_fee(&mut self, message: &Message, outcome: &CallOutcome, payee: Option<Address>) -> [u64; 2] {
+        let (fee, gateway) = (IncomingFee::new(message), self.gateway());
         if fee.amount == 0 {
-            return;
+            return [0; 2];
         }
         gateway.flows.record_flow(Flow::Received, AssetIndex::NATIVE, fee.amount, false);
         let (forwarded_amount, share_percent) = (outcome.sent_fees.amount, gateway.registry.fees.relayer_share_percent);
@@ -174,54 +192,38 @@ impl BlockExecutor<'_> {
             true => fee.deduct_forwarded(forwarded_amount, reward, share_percent),
             false => fee,
         };
-        let [whole_gas, earned_gas] =
-            [fee, earned_fee].map(|fee| fee.compute_load_gas(gateway.base_fee, outcome.computation_gas));
-        self.load_gas += earned_gas;
-        self.forwarded_gas += whole_gas - earned_gas;
+        let load_gas = [fee, earned_fee].map(|fee| fee.compute_load_gas(gateway.base_fee, outcome.computation_gas));
         if let Some(payee) = payee {
-            self.machine.credit_balance(Address::ZERO, payee, reward);
+            self.credit_balance(Address::ZERO, payee, reward);
         }
         // The call spends at most its gas limit at the message's price, which the reward excludes.
         let kept_amount = fee.amount - forwarded_amount - reward;
-        self.machine.credit_balance(Address::ZERO, self.parent.0.context.fee_account, kept_amount);
-    }
-
-    fn push_message_receipt(
-        &mut self,
-        id: MessageId,
-        message: &Message,
-        return_reason: Option<ReturnReason>,
-        mut outcome: CallOutcome,
-    ) {
-        let (source, nonce) = (message.source.0, message.nonce);
-        outcome.logs.push(if return_reason == Some(ReturnReason::Expired) {
-            encode_log(GATEWAY_ADDRESS, &IGateway::MessageExpired { messageId: id, source, nonce })
-        } else {
-            let event = IGateway::MessageExecuted { messageId: id, source, nonce, success: outcome.is_success };
-            encode_log(GATEWAY_ADDRESS, &event)
-        });
-        outcome.gas_used += DELIVERY_ENTRY_GAS;
-        let origin = Origin::Message { id, message: Box::new(message.clone()), return_reason };
-        self.receipts.push(outcome.into_receipt(id, origin));
+        self.credit_balance(Address::ZERO, self.get_fee_account(), kept_amount);
+        load_gas
     }
 
     /// Pays the sender, and only then runs its callback, whose failure changes nothing.
     ///
     /// It does not raise this chain's price: the send has counted the callback, and a lying destination can repeat it.
-    fn execute_return(&mut self, destination: ChainId, index: u64, entry: &Return) -> Result<(), ExecutionError> {
+    pub(crate) fn execute_return(
+        &mut self,
+        destination: ChainId,
+        index: u64,
+        entry: &Return,
+    ) -> Result<Option<Receipt>, ExecutionError> {
         let &Return { message_id, nonce, sender, amount, .. } = entry;
         // Only a destination whose verifier quorum lies can name an asset that this chain never sent.
-        let Some(asset) = self.find_asset_address(entry.asset) else { return Ok(()) };
+        let Some(asset) = self.find_asset_address(entry.asset) else { return Ok(None) };
         let expired = entry.reason == ReturnReason::Expired;
-        self.machine.credit_balance(asset, sender, amount);
-        self.machine.gateway().flows.record_flow(Flow::Returned, entry.asset, amount, entry.terms.is_none());
+        self.credit_balance(asset, sender, amount);
+        self.gateway().flows.record_flow(Flow::Returned, entry.asset, amount, entry.terms.is_none());
         // A lying destination can repeat a return, or invent a message at a used nonce. It pays for those itself.
         let has_effects = entry.is_resendable || entry.callback_gas_limit > 0;
         let has_costs = entry.terms.is_some() && entry.callback_gas_limit > 0;
-        let callback_costs = has_costs.then(|| self.machine.get_callback_costs(message_id));
-        let is_authorized = entry.terms.is_none() || (has_effects && self.machine.claim_return(message_id));
+        let callback_costs = has_costs.then(|| self.get_callback_costs(message_id));
+        let is_authorized = entry.terms.is_none() || (has_effects && self.claim_return(message_id));
         if is_authorized && entry.is_resendable && !expired {
-            self.machine.allow_resend(message_id);
+            self.allow_resend(message_id);
         }
         let mut outcome = CallOutcome::default();
         if is_authorized && entry.callback_gas_limit > 0 {
@@ -238,7 +240,7 @@ impl BlockExecutor<'_> {
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;
         prepend_credit_log(&mut outcome, asset, sender, amount);
-        if self.machine.gateway().registry.rules_version.has(Feature::PaymentLogs) {
+        if self.gateway().registry.rules_version.has(Feature::PaymentLogs) {
             // A return of rules version 1 does not name the recipient.
             let message = entry.terms.as_ref().map(|terms| &terms.message);
             let event = IGateway::PaymentReturned {
@@ -260,14 +262,30 @@ impl BlockExecutor<'_> {
             encode_log(GATEWAY_ADDRESS, &event)
         });
         let origin = Origin::Return { destination, index, entry: Box::new(entry.clone()) };
-        self.receipts
-            .push(Receipt { is_success: true, ..outcome.into_receipt(compute_return_hash(message_id), origin) });
-        Ok(())
+        Ok(Some(Receipt { is_success: true, ..outcome.into_receipt(compute_return_hash(message_id), origin) }))
     }
 
     fn find_asset_address(&mut self, asset: AssetIndex) -> Option<Address> {
-        self.machine.gateway().registry.get_asset(asset).map(|spec| spec.address)
+        self.gateway().registry.get_asset(asset).map(|spec| spec.address)
     }
+}
+
+pub(crate) fn create_message_receipt(
+    id: MessageId,
+    message: &Message,
+    return_reason: Option<ReturnReason>,
+    mut outcome: CallOutcome,
+) -> Receipt {
+    let (source, nonce) = (message.source.0, message.nonce);
+    outcome.logs.push(if return_reason == Some(ReturnReason::Expired) {
+        encode_log(GATEWAY_ADDRESS, &IGateway::MessageExpired { messageId: id, source, nonce })
+    } else {
+        let event = IGateway::MessageExecuted { messageId: id, source, nonce, success: outcome.is_success };
+        encode_log(GATEWAY_ADDRESS, &event)
+    });
+    outcome.gas_used += DELIVERY_ENTRY_GAS;
+    let origin = Origin::Message { id, message: Box::new(message.clone()), return_reason };
+    outcome.into_receipt(id, origin)
 }
 
 /// Shows an arriving token as a mint, so that balances computed from `Transfer` logs are right.

@@ -18,6 +18,9 @@ use crate::registry_view::RegistryView;
 /// The first of the slots that are derived from the registry, which is 2^160.
 const REGISTRY_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
 
+/// The gateway's slot at this plus a chain id, from 2^160 + 2^64, holds one more than that channel's next nonce.
+const NONCE_SLOT: U256 = U256::from_limbs([0, 1, 1 << 32, 0]);
+
 /// Returns the code hash and the code of the precompile at `address`.
 pub(crate) fn get_precompile_code(address: Address, version: RulesVersion) -> &'static (Hash, Bytecode) {
     static CODES: LazyLock<[[(Hash, Bytecode); 2]; 3]> = LazyLock::new(|| {
@@ -58,8 +61,17 @@ impl ChainState {
                     registry.find_chain(ChainId(chain_id)).map(|index| registry.chain_fees[usize::from(index.0)]);
                 U256::from(fees.map_or(0, |fees| fees.min_base_fee)).into()
             }
+            (None, None) if address == GATEWAY_ADDRESS && registry.rules_version.has(Feature::PaymentReferences) => {
+                self.read_nonce_slot(registry, slot).unwrap_or_else(|| self.get_storage(address, slot))
+            }
             _ => self.get_storage(address, slot),
         }
+    }
+
+    fn read_nonce_slot(&self, registry: &RegistryView, slot: U256) -> Option<Hash> {
+        let destination = registry.find_chain(ChainId(slot.checked_sub(NONCE_SLOT)?.try_into().ok()?))?;
+        let next_nonce = self.channels().get_channel(destination).map_or(0, |channel| channel.messages.leaf_count());
+        Some((U256::from(next_nonce) + U256::ONE).into())
     }
 
     fn read_token_metadata(&self, registry: &RegistryView, asset: AssetIndex, offset: u64) -> Hash {

@@ -1,11 +1,12 @@
 //! Gas estimates that still hold when the transaction runs a little later (`journal/decisions/calls-and-estimates.md`).
 
-use interlane_primitives::Registry;
+use alloy_primitives::U256;
+use interlane_primitives::limits::MAX_MESSAGE_GAS;
+use interlane_primitives::{Message, MessageId, Registry};
 use revm::context::result::HaltReason;
 
-use crate::call::run_call;
 use crate::gas::{FEE_HEADROOM_FACTOR, MAX_TRANSACTION_GAS, TRANSFER_GAS};
-use crate::{CallError, CallRequest, ChainState, TransactionError};
+use crate::{CallError, CallOutcome, CallRequest, ChainState, Simulator, TransactionError};
 
 /// An estimate that has simulated this much gas tries no further scenario.
 const MAX_SIMULATED_GAS: u64 = 16 * MAX_TRANSACTION_GAS;
@@ -32,42 +33,48 @@ impl ChainState {
     ///
     /// The gas that pays for messages' fees gets headroom, because their destinations' prices can rise.
     pub fn estimate_gas(&self, request: &CallRequest, registry: &Registry) -> Result<u64, CallError> {
-        let affordable_gas = self.validate_call(request)?;
-        if affordable_gas < TRANSFER_GAS {
-            return Err(self.describe_insufficient_funds(request, TRANSFER_GAS));
-        }
+        let start = || self.start_simulation(request, registry);
         let requested_gas = request.gas_limit.filter(|&limit| limit >= TRANSFER_GAS).unwrap_or(u64::MAX);
+        if let Some((id, message)) = request.decode_delivery(self.header().chain) {
+            return estimate_message_gas(&start, id, &message, requested_gas);
+        }
+        let overridden =
+            request.overrides.as_ref().and_then(|overrides| overrides.accounts.get(&request.from)?.balance);
+        let balance = overridden.unwrap_or_else(|| U256::from(self.get_account(request.from).balance));
+        let affordable_gas = request.validate(balance, self.is_ledger())?;
+        if affordable_gas < TRANSFER_GAS {
+            return Err(request.describe_insufficient_funds(balance, TRANSFER_GAS));
+        }
         let allowance = requested_gas.min(affordable_gas).min(MAX_TRANSACTION_GAS);
-        let mut estimator = Estimator { state: self, request, registry, allowance, simulated_gas: 0, fee_gas: 0 };
+        let run = |simulator: &mut Simulator, gas_limit| simulator.run_validated_call(request, gas_limit);
+        // The gas of a transfer, and of the gateway and the tokens, depends only on the input and the prices.
+        let has_code = request.overrides.is_some() || request.to.is_none_or(|to| self.may_have_code(to));
+        let mut estimator = Estimator { start: &start, run: &run, allowance, simulated_gas: 0, fee_gas: 0 };
         // No lower limit exists, so a transfer needs one run instead of two.
-        if request.input.is_empty()
-            && request.to.is_some_and(|to| !self.may_have_code(to))
-            && estimator.run_scenario(Scenario::default(), TRANSFER_GAS).is_ok()
-        {
+        if request.input.is_empty() && !has_code && estimator.run_scenario(Scenario::default(), TRANSFER_GAS).is_ok() {
             return Ok(TRANSFER_GAS);
         }
-        let mut estimate = estimator.find_gas_limit(Scenario::default(), 0).map_err(|error| match error {
-            CallError::Halted(HaltReason::OutOfGas(_))
-            | CallError::Invalid(TransactionError::GasLimitTooLow { .. }) => CallError::ExceedsAllowance(allowance),
-            error => error,
-        })?;
-        // The gas of a transfer, and of the gateway and the tokens, depends only on the input and the prices.
-        if request.to.is_none_or(|to| self.may_have_code(to)) {
-            for scenario in LATER_SCENARIOS {
-                if estimator.simulated_gas < MAX_SIMULATED_GAS && estimator.run_scenario(scenario, estimate).is_err() {
-                    // No gas limit helps a call that fails anyway, for example past its deadline.
-                    estimate = estimator.find_gas_limit(scenario, estimate).unwrap_or(estimate);
-                }
-            }
-        }
-        Ok(allowance.min(estimate + (FEE_HEADROOM_FACTOR - 1) * estimator.fee_gas))
+        estimator.estimate_gas(has_code)
     }
 }
 
+/// Like [`ChainState::estimate_gas`], for the gas limit of `message`, up to `max_gas`. `start` returns the state that it
+/// arrives in.
+pub fn estimate_message_gas(
+    start: &dyn Fn() -> Result<Simulator, CallError>,
+    id: MessageId,
+    message: &Message,
+    max_gas: u64,
+) -> Result<u64, CallError> {
+    let run = |simulator: &mut Simulator, gas_limit| simulator.run_recipient(id, message, gas_limit);
+    Estimator { start, run: &run, allowance: max_gas.min(MAX_MESSAGE_GAS), simulated_gas: 0, fee_gas: 0 }
+        .estimate_gas(true)
+}
+
 struct Estimator<'a> {
-    state: &'a ChainState,
-    request: &'a CallRequest,
-    registry: &'a Registry,
+    start: &'a dyn Fn() -> Result<Simulator, CallError>,
+    /// Runs the call with a gas limit.
+    run: &'a dyn Fn(&mut Simulator, u64) -> Result<CallOutcome, CallError>,
     /// The highest gas limit to try.
     allowance: u64,
     simulated_gas: u64,
@@ -76,18 +83,35 @@ struct Estimator<'a> {
 }
 
 impl Estimator<'_> {
+    fn estimate_gas(mut self, has_later_scenarios: bool) -> Result<u64, CallError> {
+        let mut estimate = self.find_gas_limit(Scenario::default(), 0).map_err(|error| match error {
+            CallError::Halted(HaltReason::OutOfGas(_))
+            | CallError::Invalid(TransactionError::GasLimitTooLow { .. }) => {
+                CallError::ExceedsAllowance(self.allowance)
+            }
+            error => error,
+        })?;
+        for scenario in LATER_SCENARIOS.into_iter().filter(|_| has_later_scenarios) {
+            if self.simulated_gas < MAX_SIMULATED_GAS && self.run_scenario(scenario, estimate).is_err() {
+                // No gas limit helps a call that fails anyway, for example past its deadline.
+                estimate = self.find_gas_limit(scenario, estimate).unwrap_or(estimate);
+            }
+        }
+        Ok(self.allowance.min(estimate + (FEE_HEADROOM_FACTOR - 1) * self.fee_gas))
+    }
+
     /// Returns about the lowest gas limit above `insufficient` with which the call succeeds in `scenario`.
     fn find_gas_limit(&mut self, scenario: Scenario, insufficient: u64) -> Result<u64, CallError> {
         let mut sufficient = self.allowance;
         let gas_used = self.run_scenario(scenario, sufficient)?;
-        let mut insufficient = insufficient.max(gas_used - 1);
+        let mut insufficient = insufficient.max(gas_used.saturating_sub(1));
         // Most calls need exactly what they use, and most others a little more, for refunds and the 63/64 rule.
         let mut guesses = [gas_used, gas_used + gas_used / 3].into_iter();
         // The first guess is tried even if it is close to the allowance, so that a transfer is exact.
         let mut tolerance = 1;
         while sufficient.saturating_sub(insufficient) > tolerance {
             let guess = guesses.find(|&guess| insufficient < guess && guess < sufficient);
-            let gas_limit = guess.unwrap_or(sufficient.midpoint(insufficient).min(2 * insufficient));
+            let gas_limit = guess.unwrap_or(sufficient.midpoint(insufficient).min(2 * insufficient.max(1)));
             match self.run_scenario(scenario, gas_limit) {
                 Ok(_) => sufficient = gas_limit,
                 Err(_) => insufficient = gas_limit,
@@ -99,9 +123,9 @@ impl Estimator<'_> {
 
     /// Returns the gas that the call uses.
     fn run_scenario(&mut self, scenario: Scenario, gas_limit: u64) -> Result<u64, CallError> {
-        let mut machine = self.state.start_simulation(self.request, self.registry);
-        let mut run_counted = |machine: &mut _, gas_limit| {
-            let result = run_call(machine, self.request, gas_limit).map(|outcome| {
+        let mut simulator = (self.start)()?;
+        let mut run_counted = |simulator: &mut _, gas_limit| {
+            let result = (self.run)(simulator, gas_limit).and_then(CallOutcome::require_success).map(|outcome| {
                 self.fee_gas = self.fee_gas.max(outcome.sent_fees.gas);
                 outcome.gas_used
             });
@@ -109,9 +133,9 @@ impl Estimator<'_> {
             result
         };
         if scenario.is_repeated {
-            run_counted(&mut machine, self.allowance)?;
+            run_counted(&mut simulator, self.allowance)?;
         }
-        machine.advance_block(scenario.later_block_count, scenario.delay_ms);
-        run_counted(&mut machine, gas_limit)
+        simulator.advance_block(scenario.later_block_count, scenario.delay_ms);
+        run_counted(&mut simulator, gas_limit)
     }
 }

@@ -36,6 +36,7 @@ mod prefetch;
 mod prepare;
 mod proof;
 mod registry_view;
+mod simulator;
 mod snapshot;
 mod state;
 mod supply;
@@ -48,6 +49,10 @@ pub use call::*;
 pub use code_store::{AnalyzedCode, CodeStore};
 pub use create2_deployer::CREATE2_DEPLOYER_ADDRESS;
 pub use error::*;
+pub use estimate::estimate_message_gas;
+pub use evm::{
+    AccessRecorder, AccessedState, AccountOverride, BlockOverrides, CallOutcome, EvmContext, Overrides, Tracer,
+};
 pub use executor::{BaseView, ExecutedBlock};
 pub use forced::*;
 pub use imported_state::{ImportedAccount, ImportedContract, ImportedState};
@@ -57,6 +62,7 @@ pub use origin::ChainOrigin;
 pub use past_state::{OverwrittenValues, PastValues};
 pub use prepare::*;
 pub use proof::*;
+pub use simulator::{ReplayError, Simulator};
 pub use snapshot::*;
 pub use state::ChainState;
 pub use transaction::*;

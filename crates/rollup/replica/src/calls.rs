@@ -10,7 +10,7 @@ use interlane_rollup::RollupHandle;
 use interlane_wire::base::{
     Checkpoint, GetBaseStatus, GetCheckpoint, GetHeaders, GetHistoryTable, GetInputs, PostDeliveries,
 };
-use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes};
+use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes, SimulateEntries};
 use interlane_wire::sequencer::SubmitDeliveries;
 use interlane_wire::{Method, Refusal};
 
@@ -49,6 +49,7 @@ pub fn serve_calls(rollup: &RollupHandle) {
     server.divert_to_chain_node(block_time, |request: &GetChannels| request.chain);
     server.divert_to_chain_node(RECENT_ANSWER_LIFETIME, |request: &GetOutcomes| request.destination);
     server.divert_to_chain_node(block_time, |request: &GetOutcomeProof| request.destination);
+    server.divert_to_chain_node(block_time, |request: &SimulateEntries| request.chain);
     server.serve_shared(|_| RECENT_ANSWER_LIFETIME, submit_deliveries);
     server.serve_shared(|_| RECENT_ANSWER_LIFETIME, force_deliveries);
     server.serve_shared(move |_| block_time, call_validators::<GetBaseStatus>);

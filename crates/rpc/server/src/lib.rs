@@ -5,6 +5,7 @@
 
 mod acceptor;
 mod answer;
+mod arity;
 mod batch;
 mod connection;
 mod connection_table;
@@ -120,6 +121,7 @@ pub async fn start(
     });
     let handle = RpcHandle { local_address, exit_lock: server.router.node.exit_lock.clone() };
     interlane_rpc_methods::interlane::serve_outcome_proofs(&server.router.node);
+    interlane_rpc_methods::eth::serve_simulations(&server.router.node);
     let (acceptor, mut index) = (server.clone(), 0);
     acceptor::start_acceptor(listener.into_std()?, move |stream, address| {
         acceptor.start_connection(stream, address, index);

@@ -8,7 +8,7 @@ use hyper::header::ORIGIN;
 use interlane_primitives::ChainId;
 use interlane_rpc_methods::chain::{Chain, Node};
 use interlane_rpc_methods::error::{Result, RpcError};
-use interlane_rpc_methods::eth::EthApiServer;
+use interlane_rpc_methods::eth::{EthApiServer, ExecutableApiServer, TracingApiServer};
 use interlane_rpc_types::{ErrorCode, InterlaneApiServer};
 use jsonrpsee::core::server::Methods;
 use parking_lot::RwLock;
@@ -23,8 +23,8 @@ use crate::websocket;
 
 pub(crate) struct Router {
     pub node: Arc<Node>,
-    /// Filled by each chain's first request.
-    methods: RwLock<HashMap<ChainId, Methods>>,
+    /// Filled by each chain's first request, separately for its `/replay` URL.
+    methods: RwLock<HashMap<(ChainId, bool), Methods>>,
 }
 
 impl Router {
@@ -59,6 +59,8 @@ impl Router {
 
     /// Returns the route of the chain with the id or name `path`. An empty path selects a node's only chain.
     fn find_route(&self, path: &str) -> Result<(Chain, Methods)> {
+        let replay_path = path.strip_suffix("/replay");
+        let path = replay_path.unwrap_or(path);
         let chain_id = match path.parse() {
             Ok(id) => Some(ChainId(id)),
             Err(_) if path.is_empty() => <[_; 1]>::try_from(self.node.list_chain_ids()).ok().map(|[id]| id),
@@ -75,11 +77,17 @@ impl Router {
         let create_methods = || {
             let mut module = EthApiServer::into_rpc(chain.clone());
             module.merge(InterlaneApiServer::into_rpc(chain.clone())).expect("the namespaces share no method name");
+            module.merge(TracingApiServer::into_rpc(chain.clone())).expect("the namespaces share no method name");
+            if replay_path.is_some() {
+                let replacements = ExecutableApiServer::into_rpc(chain.clone());
+                replacements.method_names().for_each(|name| drop(module.remove_method(name)));
+                module.merge(replacements).expect("the replaced methods are removed");
+            }
             module.into()
         };
-        let known = self.methods.read().get(&chain.id()).cloned();
-        let methods =
-            known.unwrap_or_else(|| self.methods.write().entry(chain.id()).or_insert_with(create_methods).clone());
+        let key = (chain.id(), replay_path.is_some());
+        let known = self.methods.read().get(&key).cloned();
+        let methods = known.unwrap_or_else(|| self.methods.write().entry(key).or_insert_with(create_methods).clone());
         Ok((chain, methods))
     }
 }

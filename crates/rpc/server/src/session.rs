@@ -23,6 +23,7 @@ use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
 use crate::answer::{Answer, AnswerBudget};
+use crate::arity::check_arity;
 use crate::connection_table::ConnectionPermit;
 use crate::message::{Call, Message, Request, parse_message};
 use crate::parameters::{check_parameters, estimate_retained_bytes};
@@ -177,7 +178,10 @@ impl Session {
 
     async fn run_method(&self, callback: &MethodCallback, call: &Call<'_>, budget: &AnswerBudget<'_>) -> Response {
         let is_retained = matches!(callback, MethodCallback::Subscription(_)) || call.method == "eth_newFilter";
-        if let Err(error) = check_parameters(call.params.unwrap_or_default(), is_retained) {
+        let parameters = call.params.unwrap_or_default();
+        if let Err(error) =
+            check_parameters(parameters, is_retained).and_then(|()| check_arity(&call.method, parameters))
+        {
             return Response::from_error(error);
         }
         if let Some(response) = self.run_wallet_method(call).await {

@@ -10,6 +10,7 @@ mod network;
 mod outcome;
 mod payment;
 mod proof;
+mod route;
 mod status;
 mod transaction;
 
@@ -21,5 +22,6 @@ pub use network::*;
 pub use outcome::*;
 pub use payment::*;
 pub use proof::*;
+pub use route::*;
 pub use status::*;
 pub use transaction::*;

@@ -1,5 +1,6 @@
 //! Reads the parent state for revm, and turns revm's journal into trie changes.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -37,19 +38,21 @@ struct LoadedSlot {
 pub struct StateDatabase {
     parent: ChainState,
     registry: Arc<RegistryView>,
-    pub balances: BalanceTable,
+    pub(crate) balances: BalanceTable,
     slots: Vec<LoadedSlot>,
     /// The size of the code that revm has loaded since it was last released.
     loaded_code_bytes: usize,
     block_hashes: BlockHashCache,
     /// The reads that have waited for the disk, because no prefetch had covered them.
-    pub disk_read_count: usize,
+    pub(crate) disk_read_count: usize,
     /// Present in a speculative execution: the keys that were not in memory, and so were taken as absent.
-    pub missing_keys: Option<Vec<Hash>>,
+    pub(crate) missing_keys: Option<Vec<Hash>>,
+    /// The code that a simulation has overridden, by hash.
+    pub(crate) overridden_codes: BTreeMap<Hash, Bytecode>,
 }
 
 impl StateDatabase {
-    pub fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
+    pub(crate) fn new(parent: ChainState, registry: Arc<RegistryView>) -> Self {
         let (balances, slots, block_hashes) = Default::default();
         Self {
             parent,
@@ -60,26 +63,39 @@ impl StateDatabase {
             block_hashes,
             disk_read_count: 0,
             missing_keys: None,
+            overridden_codes: BTreeMap::new(),
         }
     }
 
-    pub fn prefetch_entries(&mut self, items: &[BlockItem]) {
+    /// Returns a database of the same state that has loaded nothing.
+    pub(crate) fn reopen(&self) -> Self {
+        Self {
+            overridden_codes: self.overridden_codes.clone(),
+            ..Self::new(self.parent.clone(), self.registry.clone())
+        }
+    }
+
+    pub(crate) fn get_block_number_offset(&self) -> u64 {
+        self.parent.get_block_number_offset()
+    }
+
+    pub(crate) fn prefetch_entries(&mut self, items: &[BlockItem]) {
         self.balances.load_entries(&predict_reads(items, &self.registry), &self.parent.0.trie);
     }
 
-    pub fn has_uncached_entries(&self, items: &[BlockItem]) -> bool {
+    pub(crate) fn has_uncached_entries(&self, items: &[BlockItem]) -> bool {
         let derive_key = |read: PredictedRead| layout::derive_balance_key(read.asset, read.holder);
         let mut keys = predict_reads(items, &self.registry).into_iter().map(derive_key);
         keys.any(|key| self.parent.0.trie.get_cached(&key).is_none())
     }
 
-    pub fn prefetch_messages(&mut self, messages: &[Message]) {
+    pub(crate) fn prefetch_messages(&mut self, messages: &[Message]) {
         self.balances.load_entries(&predict_message_reads(messages), &self.parent.0.trie);
     }
 
     /// Returns the index in `balances` of the balance of `holder`, which is then in that table or in the journal.
     #[inline]
-    pub fn load_balance(&mut self, asset: AssetIndex, holder: Address) -> usize {
+    pub(crate) fn load_balance(&mut self, asset: AssetIndex, holder: Address) -> usize {
         let index = self.balances.find_or_insert(asset, holder);
         if self.balances.entries[index].location == Location::Trie {
             let value = self.read_value(self.balances.entries[index].key);
@@ -89,7 +105,7 @@ impl StateDatabase {
     }
 
     /// Returns `false` if the account `entry` had no code before the block, under any rules version.
-    pub fn may_have_code(&self, entry: &BalanceEntry) -> bool {
+    pub(crate) fn may_have_code(&self, entry: &BalanceEntry) -> bool {
         Account::decode(&entry.parent_value).has_code || self.has_constant_code(entry.holder)
     }
 
@@ -106,7 +122,7 @@ impl StateDatabase {
     }
 
     /// Between transactions, removes an excess of loaded code from `accounts`, where it cannot be evicted.
-    pub fn release_excess_code(&mut self, accounts: &mut EvmState) {
+    pub(crate) fn release_excess_code(&mut self, accounts: &mut EvmState) {
         if self.loaded_code_bytes <= MAX_RETAINED_CODE_BYTES.max(accounts.len() * RETAINED_CODE_BYTES_PER_ACCOUNT) {
             return;
         }
@@ -121,7 +137,7 @@ impl StateDatabase {
     }
 
     /// Compares `accounts`, the journal's state after a block, with what was loaded.
-    pub fn collect_changes(&self, accounts: &EvmState) -> Result<(StateChanges, SupplyChanges), ExecutionError> {
+    pub(crate) fn collect_changes(&self, accounts: &EvmState) -> Result<(StateChanges, SupplyChanges), ExecutionError> {
         let (mut changes, mut supply_changes) = (StateChanges::default(), SupplyChanges::default());
         let entry_count = self.balances.entries.len() + self.slots.len() + 1;
         changes.values.reserve(entry_count);
@@ -241,6 +257,9 @@ impl Database for StateDatabase {
     }
 
     fn code_by_hash(&mut self, hash: Hash) -> Result<Bytecode, Infallible> {
+        if let Some(code) = self.overridden_codes.get(&hash) {
+            return Ok(code.clone());
+        }
         let code = self.parent.0.context.codes.get(&hash).expect("the code store holds every code hash of the state");
         self.loaded_code_bytes += code.0.len();
         Ok(code.0)

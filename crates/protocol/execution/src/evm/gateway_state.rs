@@ -31,7 +31,7 @@ pub struct GatewayState {
     pub timestamp_ms: u64,
     /// That of the block, also in a simulation that pays no fee.
     pub base_fee: u64,
-    pub registry: Arc<RegistryView>,
+    pub(crate) registry: Arc<RegistryView>,
     /// A call in an earlier block sees every asset of `registry`, but only this many have their issued amounts.
     pub issued_asset_count: u16,
     /// The rules by which harmful input is refused. A simulation takes the newest, so that a wallet refuses such input
@@ -47,7 +47,7 @@ pub struct GatewayState {
     pub fee_gas_price: Amount,
     pub channels: ChannelsUpdater,
     /// What the block has added to the totals of `parent`.
-    pub flows: BlockFlows,
+    pub(crate) flows: BlockFlows,
     pub computation: ComputationMeter,
     parent: ChainState,
     /// The message whose recipient is running. Its amount is credited, but not yet in `flows`.
@@ -57,7 +57,7 @@ pub struct GatewayState {
 }
 
 impl GatewayState {
-    pub fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
+    pub(crate) fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
         Self {
             network_id: parent.channels().network_id(),
             chain: parent.header().chain,

@@ -6,12 +6,13 @@ use interlane_primitives::{Feature, GATEWAY_ADDRESS, Hash};
 use revm::context::result::HaltReason;
 use revm::context::{Cfg, JournalTr};
 use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, post_execution};
-use revm::interpreter::InstructionResult;
 use revm::interpreter::interpreter_action::FrameInit;
+use revm::interpreter::{InstructionResult, InterpreterAction};
 
 use super::interpreter::run_interpreter;
 use super::recreation::Recreation;
 use super::self_destruct::clear_destroyed_accounts;
+use super::tracing::run_traced_frames;
 use super::transfer::compute_gas_cost;
 use super::{ChainEvm, EvmError};
 use crate::abi::IGateway;
@@ -28,7 +29,10 @@ impl Handler for ChainHandler {
 
     fn run_exec_loop(&mut self, evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult, EvmError> {
         let checkpoint = evm.ctx.journaled_state.checkpoint();
-        let mut frame_result = run_frames(evm, first_frame)?;
+        let mut frame_result = match evm.inspector.take() {
+            None => run_frames(evm, first_frame, &mut UntracedFrames)?,
+            Some(tracer) => run_traced_frames(evm, first_frame, tracer)?,
+        };
         let result = frame_result.interpreter_result_mut();
         evm.ctx.chain.computation.call_gas += result.gas.limit() - result.gas.remaining();
         if result.is_ok() && self.expected_output.is_some_and(|word| !result.output.starts_with(word.as_slice())) {
@@ -69,15 +73,43 @@ impl Handler for ChainHandler {
     }
 }
 
-/// Runs `first_frame` and all frames that it opens, as revm's own handler does but with [`run_interpreter`].
-fn run_frames(evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult, EvmError> {
-    if let ItemOrResult::Result(result) = evm.frame_init(first_frame)? {
+/// The steps of [`run_frames`] that a tracer observes.
+pub trait FrameRunner {
+    /// Returns the result of `frame` if it runs no code.
+    #[inline]
+    fn start_frame(&mut self, evm: &mut ChainEvm, frame: FrameInit) -> Result<Option<FrameResult>, EvmError> {
+        Ok(match evm.frame_init(frame)? {
+            ItemOrResult::Item(_) => None,
+            ItemOrResult::Result(result) => Some(result),
+        })
+    }
+
+    #[inline]
+    fn run_frame(&mut self, evm: &mut ChainEvm) -> InterpreterAction {
+        run_interpreter(&mut evm.frame_stack.get().interpreter, &evm.instruction, &mut evm.ctx)
+    }
+
+    #[inline]
+    fn finish_frame(&mut self, _: &mut ChainEvm, _: &mut FrameResult) {}
+}
+
+pub struct UntracedFrames;
+
+impl FrameRunner for UntracedFrames {}
+
+/// Runs `first_frame` and all frames that it opens, as revm's own handler does but with `runner`.
+pub fn run_frames(
+    evm: &mut ChainEvm,
+    first_frame: FrameInit,
+    runner: &mut impl FrameRunner,
+) -> Result<FrameResult, EvmError> {
+    if let Some(result) = runner.start_frame(evm, first_frame)? {
         return Ok(result);
     }
     let mut recreations = Vec::<Recreation>::new();
     loop {
+        let mut action = runner.run_frame(evm);
         let frame = evm.frame_stack.get();
-        let mut action = run_interpreter(&mut frame.interpreter, &evm.instruction, &mut evm.ctx);
         let depth = frame.depth;
         if recreations.last().is_some_and(|recreation| recreation.depth == depth) {
             Recreation::check_action(&mut action);
@@ -85,13 +117,14 @@ fn run_frames(evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult,
         let (result, result_depth) = match frame.process_next_action::<_, EvmError>(&mut evm.ctx, action)? {
             ItemOrResult::Item(next_frame) => {
                 recreations.extend(Recreation::start(&mut evm.ctx, &next_frame));
-                match evm.frame_init(next_frame)? {
-                    ItemOrResult::Item(_) => continue,
-                    ItemOrResult::Result(result) => (result, depth + 1),
+                match runner.start_frame(evm, next_frame)? {
+                    None => continue,
+                    Some(result) => (result, depth + 1),
                 }
             }
-            ItemOrResult::Result(result) => {
+            ItemOrResult::Result(mut result) => {
                 frame.set_finished(true);
+                runner.finish_frame(evm, &mut result);
                 (result, depth)
             }
         };

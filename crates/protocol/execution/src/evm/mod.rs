@@ -14,6 +14,7 @@ mod handler;
 mod interpreter;
 mod message_fee;
 mod message_state;
+mod overrides;
 mod precompile;
 mod prices;
 mod recreation;
@@ -21,6 +22,7 @@ mod references;
 mod self_destruct;
 mod token;
 mod token_bridge;
+mod tracing;
 mod transfer;
 
 use std::convert::Infallible;
@@ -43,11 +45,13 @@ use self::halt_reason::describe_halt_reason;
 use self::handler::ChainHandler;
 use self::message_fee::PaidFee;
 use self::message_state::{MessageState, has_message_state, read_callback_costs, replace_message_state};
+pub use self::overrides::{AccountOverride, BlockOverrides, Overrides};
 use self::precompile::Precompiles;
 pub use self::precompile::is_ethereum_precompile;
 pub use self::prices::GasCosts;
 use self::prices::build_gas_parameters;
 use self::self_destruct::build_instructions;
+pub use self::tracing::{AccessRecorder, AccessedState, Tracer};
 use crate::abi::IERC20;
 use crate::executor::BlockItem;
 use crate::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS, SPEC};
@@ -59,8 +63,10 @@ use crate::{
 };
 
 type StateJournal = Journal<StateDatabase>;
-type EvmContext = Context<BlockEnv, TxEnv, CfgEnv, StateDatabase, StateJournal, GatewayState>;
-type ChainEvm = Evm<EvmContext, (), EthInstructions<EthInterpreter, EvmContext>, Precompiles, EthFrame>;
+/// What a [`Tracer`] inspects.
+pub type EvmContext = Context<BlockEnv, TxEnv, CfgEnv, StateDatabase, StateJournal, GatewayState>;
+type ChainEvm =
+    Evm<EvmContext, Option<Box<dyn Tracer>>, EthInstructions<EthInterpreter, EvmContext>, Precompiles, EthFrame>;
 type EvmError = EVMError<Infallible>;
 
 /// The result of a transaction or of a call from the gateway.
@@ -123,7 +129,7 @@ impl Machine {
             .with_chain(gateway);
         // `Evm::new` allocates eight call frames, and most small blocks use none or one.
         let (precompiles, frame_stack) = (Precompiles::default(), FrameStack::new());
-        Self(Evm { ctx: context, inspector: (), instruction, precompiles, frame_stack })
+        Self(Evm { ctx: context, inspector: None, instruction, precompiles, frame_stack })
     }
 
     /// Sizes the block's tables for `item_count` transactions, which saves moving their large elements as they grow.
@@ -164,6 +170,10 @@ impl Machine {
         self.0.ctx.journaled_state.database.missing_keys.as_deref().unwrap_or_default()
     }
 
+    pub fn get_fee_account(&self) -> Address {
+        self.0.ctx.block.beneficiary
+    }
+
     pub fn gateway(&mut self) -> &mut GatewayState {
         &mut self.0.ctx.chain
     }
@@ -198,14 +208,17 @@ impl Machine {
         (issued, receipts)
     }
 
-    /// Accepts any nonce, a contract as the sender, [`MAX_CALL_GAS`] and, unless `pays_fee`, a gas price of 0.
-    pub fn enable_simulation(&mut self, pays_fee: bool) {
+    /// Accepts any nonce, a contract as the sender and [`MAX_CALL_GAS`].
+    pub fn enable_simulation(&mut self) {
         let context = &mut self.0.ctx;
-        context.block.basefee = if pays_fee { context.chain.base_fee } else { 0 };
         context.cfg.disable_eip3607 = true;
         context.cfg.disable_nonce_check = true;
         context.cfg.tx_gas_limit_cap = Some(MAX_CALL_GAS);
         context.chain.refusal_rules = RulesVersion::NEWEST;
+    }
+
+    pub fn context(&mut self) -> &mut EvmContext {
+        &mut self.0.ctx
     }
 
     /// Makes a simulation run in the parent's own block, which has `header`.

@@ -17,7 +17,7 @@ use super::fill::FilledTransaction;
 use super::format::Transaction;
 use super::logs::{LogCursor, LogPage};
 
-/// State or block overrides. They are refused, because ignoring them would give a wrong answer.
+/// State or block overrides.
 pub(super) type Overrides = serde_json::Map<String, serde_json::Value>;
 
 /// Storage keys or values, by account.

@@ -1,5 +1,6 @@
 //! Prepares simulated calls from the parameters of `eth_call` and `eth_estimateGas`.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use alloy_consensus::TxType;
@@ -9,6 +10,7 @@ use alloy_rpc_types_eth::TransactionRequest;
 use interlane_execution::{CREATE2_DEPLOYER_ADDRESS, CallBlock, CallError, CallRequest, ChainState, TransactionError};
 use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 use interlane_rpc_types::ErrorCode;
+use interlane_tracing::{convert_overrides, parse_block_overrides, parse_state_overrides};
 
 use super::api::Overrides;
 use super::states::SelectedState;
@@ -48,10 +50,11 @@ impl Chain {
             (Err(first), Err(second)) => first.0 != second.0,
             _ => true,
         };
+        let overrides = call.overrides.clone();
         if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
             self.wait_for_empty_block(number + 1).await?;
             let (state, call) = self.prepare_call(&request, block, [None, None]).await?;
-            result = self.run_simulation(state, call, ChainState::call).await;
+            result = self.run_simulation(state, CallRequest { overrides, ..call }, ChainState::call).await;
         }
         Ok(result?.into())
     }
@@ -115,18 +118,17 @@ impl Chain {
     }
 
     /// Returns the state after `block`, and the call to run on it.
-    async fn prepare_call(
+    pub(super) async fn prepare_call(
         &self,
         request: &TransactionRequest,
         block: BlockId,
         overrides: [Option<Overrides>; 2],
     ) -> Result<(SelectedState, CallRequest)> {
-        for (name, entries) in ["state", "block"].into_iter().zip(overrides) {
-            if entries.is_some_and(|entries| !entries.is_empty()) {
-                return Err(RpcError::new(ErrorCode::InvalidParameters, format!("{name} overrides are not supported")));
-            }
-        }
         let mut call = convert_request(request, self.id())?;
+        let [state_overrides, block_overrides] = overrides;
+        let state_overrides = state_overrides.map(|members| parse_state_overrides(members.into())).transpose()?;
+        let block_overrides = block_overrides.map(|members| parse_block_overrides(members.into())).transpose()?;
+        call.overrides = convert_overrides(state_overrides, block_overrides)?.map(Arc::new);
         let state = self.find_state(Some(block)).await?;
         let base_time_ms = self.node().get_base_progress().head_timestamp_ms;
         (call.block, call.timestamp_ms) = select_environment(block, state.header().timestamp_ms, base_time_ms);
@@ -140,10 +142,11 @@ fn is_cheap_call(state: &SelectedState, call: &CallRequest) -> bool {
     let SelectedState::Current(state) = state else { return false };
     call.input.len() <= MAX_CHEAP_INPUT_BYTES
         && call.access_list.is_empty()
+        && call.overrides.is_none()
         && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.may_have_code(to))
 }
 
-fn is_newest_block(id: BlockId) -> bool {
+pub(super) fn is_newest_block(id: BlockId) -> bool {
     matches!(id, BlockId::Number(BlockNumberOrTag::Latest | BlockNumberOrTag::Safe | BlockNumberOrTag::Finalized))
 }
 

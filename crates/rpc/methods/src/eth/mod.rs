@@ -1,10 +1,11 @@
-//! The `eth_`, `net_` and `web3_` namespaces.
+//! The `eth_`, `net_` and `web3_` namespaces, and tracing.
 
 mod acknowledgements;
 mod api;
 mod block_cache;
 mod blocks;
 mod calls;
+mod executable;
 mod fees;
 mod fill;
 mod filter_cursor;
@@ -14,10 +15,12 @@ mod format;
 mod logs;
 mod nonce_reads;
 mod receipts;
+mod routes;
 mod sending;
 mod signing_window;
 mod states;
 mod streams;
+mod tracing;
 
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, B256, Bytes, U64, U128, U256, keccak256};
@@ -36,6 +39,7 @@ pub use self::api::EthApiServer;
 use self::api::{Overrides, StorageLists, SubscriptionKind};
 pub(crate) use self::block_cache::BlockCache;
 use self::block_cache::BlockJson;
+pub use self::executable::ExecutableApiServer;
 use self::fill::FilledTransaction;
 pub use self::filter_files::FilterFiles;
 pub(crate) use self::filters::Filters;
@@ -45,7 +49,9 @@ use self::format::{
 use self::logs::{LogCursor, LogPage};
 pub(crate) use self::nonce_reads::NonceReads;
 pub(crate) use self::receipts::ReceiptLocation;
+pub use self::routes::serve_simulations;
 pub(crate) use self::signing_window::SigningWindow;
+pub use self::tracing::TracingApiServer;
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};

@@ -41,7 +41,7 @@ impl SelectedState {
     }
 }
 
-fn find_past_state(view: &View, number: u64) -> Result<SelectedState> {
+pub(super) fn find_past_state(view: &View, number: u64) -> Result<SelectedState> {
     let Some(state) = view.handle.find_past_state(&view.state, number)? else {
         let message = format!(
             "historical state of block {number} is not available; this node has the states of blocks {} to {}",
