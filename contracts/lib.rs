@@ -14,6 +14,8 @@ pub const VERSION_3_EMULATORS_HEX: [&str; 2] =
 pub struct Artifact(&'static str);
 
 impl Artifact {
+    /// `src/IGateway.sol`.
+    pub const GATEWAY: Self = Self(include_str!("artifacts/IGateway.json"));
     /// `examples/Shop.sol`.
     pub const SHOP: Self = Self(include_str!("artifacts/Shop.json"));
     /// `examples/Rewards.sol`.

@@ -1,6 +1,8 @@
 /** The actions that extend a viem wallet client. */
 
 import {
+  encodeFunctionData,
+  numberToHex,
   zeroAddress,
   type Account,
   type Address,
@@ -10,6 +12,7 @@ import {
   type Hex,
   type Transport,
 } from "viem";
+import { gatewayAbi, gatewayAddress } from "./abi.js";
 import { InterlaneClient, type ClientOptions } from "./client.js";
 import type { SentMessage } from "./light-client.js";
 import { findChainEntry, getFinalityWaitMs, type ChainSelector, type NetworkFile } from "./network.js";
@@ -17,6 +20,7 @@ import { checkPayment, type Payment } from "./payment.js";
 import { PayoutRun, type PayoutParameters, type PayoutResult } from "./payouts.js";
 import { rejectOnAbort, type WaitOptions } from "./polling.js";
 import { listSentMessages } from "./resolver.js";
+import { chooseGasLimit, type Route } from "./routes.js";
 import { PaymentSender, type GatewayCall, type SendOptions } from "./sender.js";
 import { isReservedAddress, parseAddress, parseBytes } from "./text.js";
 
@@ -31,8 +35,13 @@ export interface SendParameters {
   amount?: bigint;
   /** Passed to the recipient's `receiveMessage`. */
   payload?: Hex;
-  /** Gas of the recipient's call. Default: 500,000 with a payload, and otherwise 0, which is a plain payment. */
+  /**
+   * Gas of the recipient's call. Default: without a payload 0, which is a plain payment. With one, what a simulation needs,
+   * with a margin, or 500,000 if there is no simulation.
+   */
   gasLimit?: bigint;
+  /** Sends a call even if its simulation fails. Otherwise that throws a `WouldFailError`. */
+  allowFailure?: boolean;
   /** Unix time after which the message is refunded; 0 means never. Default: in 1 hour plus 100 finality waits. */
   deadlineMs?: number | bigint;
   /** Paid for each unit of gas on top of the base fee, to be served first or to reach a costly destination. */
@@ -52,6 +61,8 @@ export interface MessageQuote {
 /** `tooLate` means that the payment was finalized first. It sent `messages`, or none if it reverted. */
 export type CancelResult = { status: "cancelled" } | { status: "tooLate"; hash: Hash; messages: SentMessage[] };
 
+type SendCall = Extract<GatewayCall, { functionName: "send" }>;
+
 const DEFAULT_CALL_GAS = 500_000n;
 const HOUR_MS = 3_600_000;
 
@@ -63,7 +74,7 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
   async function buildSendCall(
     source: number,
     { destination, amount = 0n, ...optional }: SendParameters,
-  ): Promise<GatewayCall> {
+  ): Promise<SendCall> {
     const destinationId = BigInt(findChainEntry(network, destination).chainId);
     const asset = (await interlane.resolveAsset(optional.asset ?? zeroAddress)).address;
     const recipient = parseAddress("recipient", optional.recipient);
@@ -88,13 +99,39 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
 
   return (client: Client<Transport, Chain, Account>) => {
     const createSender = (chainId: number) => new PaymentSender(client, interlane, chainId);
+    const simulateCall = ({ args, value }: SendCall, count: number) => {
+      const data = encodeFunctionData({ abi: gatewayAbi, functionName: "send", args });
+      const transaction = {
+        from: client.account.address,
+        to: gatewayAddress,
+        data,
+        value: numberToHex(value),
+      } as const;
+      return interlane.simulateRoutes(client.chain.id, transaction, count);
+    };
+
+    /** Gives a call the gas that it needs. Without a simulation, as in an outage of the destination, it stays as it is. */
+    async function planSendCall(parameters: SendParameters): Promise<SendCall> {
+      const call = await buildSendCall(client.chain.id, parameters);
+      const [destination, recipient, asset, amount, deadlineMs, defaultGas, payload] = call.args;
+      if (defaultGas === 0n || (parameters.gasLimit !== undefined && parameters.allowFailure)) return call;
+      const routes = await simulateCall(call, 2).catch(() => []);
+      const gasLimit = chooseGasLimit(routes, parameters.gasLimit, parameters.allowFailure) ?? defaultGas;
+      return { ...call, args: [destination, recipient, asset, amount, deadlineMs, gasLimit, payload] };
+    }
+
     return {
       /** Verified reads and relaying, on every chain of the network. */
       interlane,
 
-      /** Simulates a send, and throws the gateway's error if it would be refused. */
+      /** Returns the gas, fee, balance changes and revert reason of each hop of a send, as one node reports them. */
+      async simulateMessage(parameters: SendParameters): Promise<Route> {
+        return (await simulateCall(await planSendCall({ ...parameters, allowFailure: true }), 1))[0];
+      },
+
+      /** Simulates a send, and throws the gateway's error or a `WouldFailError` if it would be refused. */
       async quoteMessage(parameters: SendParameters): Promise<MessageQuote> {
-        const call = await buildSendCall(client.chain.id, parameters);
+        const call = await planSendCall(parameters);
         const { gas, maxFeePerGas } = await createSender(client.chain.id).prepareCall(call);
         return { gas, fee: gas * maxFeePerGas, deadlineMs: call.args[4]!, minLatencyMs: 2 * finalityWaitMs };
       },
@@ -104,7 +141,7 @@ export function interlaneActions(network: NetworkFile, options?: ClientOptions) 
        * it. After any error but `PaymentUnresolvedError`, nothing was sent and nothing can execute later.
        */
       async sendMessage(parameters: SendParameters & SendOptions): Promise<Hash> {
-        const call = await rejectOnAbort(buildSendCall(client.chain.id, parameters), parameters.signal);
+        const call = await rejectOnAbort(planSendCall(parameters), parameters.signal);
         return createSender(client.chain.id).sendCall(call, parameters);
       },
 

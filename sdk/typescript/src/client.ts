@@ -1,6 +1,6 @@
 /** Verified reads, waits and relaying. None of them needs a key. */
 
-import { bytesToHex, zeroAddress, type Address, type Hash, type Hex } from "viem";
+import { bytesToHex, zeroAddress, type Address, type Hash, type Hex, type RpcTransactionRequest } from "viem";
 import { BoundedMap } from "./bounded-map.js";
 import { deliveryCoder } from "./encoding.js";
 import { Endpoints } from "./endpoints.js";
@@ -17,6 +17,7 @@ import {
 import { checkPayment, type Payment } from "./payment.js";
 import { getTimeoutMs, pollUntilFound, runWithSignal, sleep, type WaitOptions } from "./polling.js";
 import { listSentMessages, PaymentResolver, type Receipt } from "./resolver.js";
+import type { Route } from "./routes.js";
 import {
   fetchDescription,
   isFinal,
@@ -107,6 +108,15 @@ export class InterlaneClient {
     const verify = (proof: Hex) => this.lightClient.verifyAccount(proof, endpoints.entry.chainId, zeroAddress);
     await endpoints.fetchVerified("interlane_getBalanceProof", [zeroAddress, zeroAddress], verify, 2);
     return Math.max(Date.now(), this.lightClient.getNetworkTimeMs());
+  }
+
+  /** Returns what an unsigned transaction on `chain` and all its messages would do, from up to `count` nodes, unproved. */
+  simulateRoutes(chain: ChainSelector, transaction: RpcTransactionRequest, count: number = 1): Promise<Route[]> {
+    const checkRoute = (route: Route) => {
+      checkCondition(Array.isArray(route.hops), "the route has no hops");
+      return route;
+    };
+    return this.#getEndpoints(chain).fetchVerified("interlane_simulateRoute", [transaction], checkRoute, count);
   }
 
   /** Returns the proved finalized balance of `address`, which reflects every outcome that this client has proved. */

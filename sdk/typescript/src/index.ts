@@ -25,6 +25,7 @@ export { getChain, type ChainSelector, type Genesis, type NetworkFile } from "./
 export type { Payment } from "./payment.js";
 export { deriveReference, type Payout, type PayoutParameters, type PayoutResult } from "./payouts.js";
 export type { WaitOptions } from "./polling.js";
+export { WouldFailError, type Hop, type HopMessage, type Route } from "./routes.js";
 export type { FinalStatus, MessageStatus, MessageStep, Status } from "./status.js";
 export { createTransport } from "./transport.js";
 export { ValidatorEpochs } from "./validator-epochs.js";

@@ -91,7 +91,7 @@ test("one request to the source proves an outcome, and a false answer proves non
   };
   const waitForStatus = async (file: NetworkFile, hash: Hash, timeoutMs?: number) =>
     (await new InterlaneClient(file).waitForOutcomes({ chain: source.name, hash, timeoutMs }))[0].status;
-  const [executed, returned] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  const [executed, returned] = [await sendPayment(), await sendPayment({ payload: "0x01", allowFailure: true })];
   assert.equal(await waitForStatus(sourceOnly, returned.hash), "returned");
   methods.length = 0;
   assert.equal(await waitForStatus(sourceOnly, executed.hash), "executed");
@@ -115,7 +115,7 @@ test("one request to the source proves an outcome, and a false answer proves non
 
 test("a lying endpoint cannot forge, swap, replay or withhold an answer", async (context) => {
   const staleProof = await getResult(destination.rpcUrls[0], "interlane_getBalanceProof", account.address, zeroAddress);
-  const [executed, reverted] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  const [executed, reverted] = [await sendPayment(), await sendPayment({ payload: "0x01", allowFailure: true })];
   assert.equal(await interlane.waitForOutcome(reverted.message), "returned");
   assert.match((await interlane.describeMessage(reverted.message))?.revertReason ?? "", /RecipientHasNoCode/);
 
@@ -164,7 +164,7 @@ test("a lying endpoint cannot forge, swap, replay or withhold an answer", async 
 
 test("with every relayer dead, the sender relays a message and its return", async () => {
   signalRole("relayer", "SIGKILL");
-  const [earlier, { message }] = [await sendPayment(), await sendPayment({ payload: "0x01" })];
+  const [earlier, { message }] = [await sendPayment(), await sendPayment({ payload: "0x01", allowFailure: true })];
   await assert.rejects(interlane.waitForOutcome(message, { timeoutMs: 300 }), { name: "TimeoutError" });
   assert.match((await interlane.describeMessage(message))?.waitingFor ?? "", /a relayer/);
   assert.deepEqual(await interlane.relayMessage(message), {

@@ -194,7 +194,7 @@ test("a hash that is searched before it executes is found once it has", async ()
 });
 
 test("a return's hash shows its message, and a reverted send says that nothing was sent", async () => {
-  const message = await sendPayment({ payload: "0x01" });
+  const message = await sendPayment({ payload: "0x01", allowFailure: true });
   const { returned } = await waitUntil("the return's step", async () => {
     const status = await wallet.interlane.describeMessage(message);
     return status?.returned ? status : null;
@@ -351,7 +351,7 @@ test("an empty revert reason is named", async () => {
   const { contractAddress } = await shopWallet.waitForTransactionReceipt({
     hash: await shopWallet.sendTransaction({ data }),
   });
-  const { id } = await sendPayment({ recipient: contractAddress!, payload: "0x01" });
+  const { id } = await sendPayment({ recipient: contractAddress!, payload: "0x01", allowFailure: true });
   await submitSearch(id);
   await waitForText(".timeline", /Reasonthe contract gave an empty reason/);
 });
@@ -429,7 +429,7 @@ test("a proof from before a return is not offered for it", async (context) => {
   const overrides: Record<string, Answer> = {};
   const proxyUrl = await startLyingEndpoint(context, createProxy(url, overrides));
   const recipient = createAddress();
-  const { id } = await sendPayment({ recipient, payload: "0x01" });
+  const { id } = await sendPayment({ recipient, payload: "0x01", allowFailure: true });
   await waitUntil("the return", async () => (await getResult(url, "interlane_getMessageStatus", id))?.returned);
   await openExplorer(
     context,
@@ -558,7 +558,7 @@ test("a payment that no sequencer orders causes a notice", async () => {
 
 test("a stuck refund has an age", async () => {
   const message = await pauseNodes("relayer", Infinity, async () => {
-    const hash = await wallet.sendMessage({ ...payment, payload: "0x01" });
+    const hash = await wallet.sendMessage({ ...payment, payload: "0x01", allowFailure: true });
     const [message] = await wallet.interlane.waitForMessages({ chain: source.chain.id, hash });
     await wallet.interlane.relayMessage(message);
     await waitUntil("the revert", async () => (await wallet.interlane.getOutcome(message)) === "reverted");

@@ -258,7 +258,7 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
     return (await wallet.interlane.waitForMessages({ chain: source.chainId, hash }))[0];
   };
   const expired = await sendMessage({ deadlineMs: BigInt(Date.now() + 3000) });
-  const reverted = await sendMessage({ payload: "0x01" });
+  const reverted = await sendMessage({ payload: "0x01", allowFailure: true });
   const executed = await sendMessage({});
   const lastBlock = await wallet.getBlockNumber();
 

@@ -352,7 +352,7 @@ test("viem's own actions believe no single endpoint through the transport", asyn
 test("a description has the proved status and content, whatever one endpoint reports", async (context) => {
   const sender = createSender();
   const message = await sender.waitForMessageOutcome({
-    hash: await sender.sendMessage({ ...createPayment(), payload: "0x01" }),
+    hash: await sender.sendMessage({ ...createPayment(), payload: "0x01", allowFailure: true }),
   });
   const report = await getResult(sourceUrl, "interlane_getMessageStatus", message.id);
   const lie = {
@@ -402,7 +402,12 @@ test("a payload may lack 0x or be in upper case, and a malformed one is refused"
   const sender = createSender();
   for (const payload of ["0xABcd", "abcd"] as Hash[]) {
     let payment!: Payment;
-    await sender.sendMessage({ ...createPayment(), payload, onSigned: (signed) => void (payment = signed) });
+    await sender.sendMessage({
+      ...createPayment(),
+      payload,
+      allowFailure: true,
+      onSigned: (signed) => void (payment = signed),
+    });
     assert.match(payment.data, /02abcd00/);
     await reader.resumePayment({ ...payment, data: payment.data.replace("abcd", "ABcd") as Hash });
   }

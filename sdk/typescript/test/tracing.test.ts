@@ -113,9 +113,9 @@ test("a transaction is traced on the state after the earlier ones of its block",
   const signed = await Promise.all(
     [0, 1, 2].map((index) => wallet.signTransaction({ ...fields, nonce: nonce + index })),
   );
-  const hashes = [];
+  const hashes: Hex[] = [];
   // The first nonce comes last, so all three become executable together.
-  for (const raw of signed.toReversed()) hashes.push(await getResult(sourceUrl, "eth_sendRawTransaction", raw));
+  for (const raw of signed.reverse()) hashes.push(await getResult(sourceUrl, "eth_sendRawTransaction", raw));
   const receipt = await waitUntil("the receipt", () => getResult(sourceUrl, "eth_getTransactionReceipt", hashes[0]));
   const prestate = await getResult(sourceUrl, "debug_traceTransaction", hashes[0], { tracer: "prestateTracer" });
   assert.deepEqual([prestate[recipient].balance, prestate[sender.toLowerCase()].nonce], ["0x2", nonce + 2]);
@@ -157,22 +157,20 @@ test("overrides replace balances, code, storage and the block", async () => {
 
 test("eth_simulateV1 runs blocks in sequence, with logs of native transfers", async () => {
   const [first, second] = [createAddress(), createAddress()];
-  const transfer = { abi: erc20Abi, functionName: "transfer", to: token } as const;
+  const createTransfer = (from: Address, recipient: Address, amount: bigint) => ({
+    from,
+    to: token,
+    data: encodeFunctionData({ abi: erc20Abi, functionName: "transfer", args: [recipient, amount] }),
+  });
   const [firstBlock, gap, lastBlock] = await wallet.simulateBlocks({
     traceTransfers: true,
     blocks: [
       {
-        calls: [
-          { from: sender, to: first, value: 5n },
-          { from: sender, ...transfer, args: [first, 9n] },
-        ],
+        calls: [{ from: sender, to: first, value: 5n }, createTransfer(sender, first, 9n)],
       },
       { calls: [] },
       {
-        calls: [
-          { from: first, ...transfer, args: [second, 9n] },
-          { from: first, ...transfer, args: [second, 1n] },
-        ],
+        calls: [createTransfer(first, second, 9n), createTransfer(first, second, 1n)],
       },
     ],
   });

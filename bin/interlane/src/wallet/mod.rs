@@ -1,5 +1,6 @@
 //! The wallet and operator commands, which talk to a running network through the verifying client.
 
+mod abi;
 mod account;
 mod format;
 mod overview;
@@ -9,6 +10,7 @@ mod resume;
 mod send;
 mod state;
 mod status;
+mod trace;
 
 use std::time::Duration;
 
@@ -41,6 +43,8 @@ pub enum Command {
     Balance(overview::BalanceArgs),
     /// Show where a message is and what it waits for
     Status(status::Args),
+    /// Show the calls, balance changes and revert reasons of a send, through each hop to its refund
+    Trace(trace::Args),
     /// Show each channel's counters and backlog
     Channels(overview::ChannelsArgs),
     /// Show each asset's supply, escrow, deposits and withdrawals
@@ -57,6 +61,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Cancel(args) => resume::cancel_payment(args).await,
         Command::Balance(args) => overview::show_balances(args).await,
         Command::Status(args) => status::show_status(args).await,
+        Command::Trace(args) => trace::show_trace(args).await,
         Command::Channels(args) => overview::show_channels(args).await,
         Command::Supply(args) => overview::show_supply(args).await,
     }

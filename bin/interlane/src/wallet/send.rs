@@ -7,11 +7,13 @@ use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, Hash};
 use serde_json::json;
 
 use super::CommonArgs;
+use super::abi::{AbiArgs, Decoder};
 use super::account::{AccountArgs, resolve_address};
 use super::format::{format_quantity, format_table, format_time, get_chain_name};
 use super::payment::{FollowArgs, Payment};
 use super::resume::warn_of_payments;
 use super::state::{Holder, LockedRecord, PaymentRecord, PaymentStore, RecordedRequest, list_readable_records};
+use super::trace::{describe_revert, format_route};
 use crate::output::print_diagnostic;
 
 #[derive(clap::Args)]
@@ -25,9 +27,14 @@ pub struct SendArgs {
     /// Bytes for the recipient's receiveMessage
     #[arg(long, value_name = "HEX")]
     payload: Option<String>,
-    /// Gas for the recipient's call [default: 500000 with a payload, otherwise no call]
+    /// Gas for the recipient's call [default: what a simulation needs with a payload, otherwise no call]
     #[arg(long, value_name = "GAS", value_parser = parse::parse_count)]
     gas_limit: Option<u64>,
+    /// Send the call even if its simulation fails
+    #[arg(long)]
+    allow_failure: bool,
+    #[command(flatten)]
+    abi: AbiArgs,
     #[command(flatten)]
     transfer: TransferArgs,
 }
@@ -67,7 +74,7 @@ struct TransferArgs {
     /// Pay this much for each unit of gas on top of the base fee, to be served first or to reach a costly destination
     #[arg(long, value_name = "WEI", value_parser = parse::parse_count, default_value = "0")]
     priority_fee: u64,
-    /// Show the fee and the expected duration, and send nothing
+    /// Show the fee, the expected duration and each hop of a call, and send nothing
     #[arg(long)]
     quote: bool,
     #[command(flatten)]
@@ -80,16 +87,21 @@ struct TransferArgs {
 
 pub async fn send_message(args: SendArgs) -> Result<()> {
     let payload = parse::parse_hexadecimal(&args.payload.unwrap_or_default())?.into();
-    let request = SendRequest { payload, gas_limit: args.gas_limit, ..SendRequest::default() };
-    run_transfer(args.transfer, Some(&args.from), Some(&args.to), request).await
+    let request = SendRequest {
+        payload,
+        gas_limit: args.gas_limit,
+        allows_failure: args.allow_failure,
+        ..SendRequest::default()
+    };
+    run_transfer(args.transfer, Some(&args.from), Some(&args.to), request, args.abi).await
 }
 
 pub async fn deposit_funds(args: DepositArgs) -> Result<()> {
-    run_transfer(args.transfer, None, Some(&args.to), SendRequest::default()).await
+    run_transfer(args.transfer, None, Some(&args.to), SendRequest::default(), AbiArgs::default()).await
 }
 
 pub async fn withdraw_funds(args: WithdrawArgs) -> Result<()> {
-    run_transfer(args.transfer, Some(&args.from), None, SendRequest::default()).await
+    run_transfer(args.transfer, Some(&args.from), None, SendRequest::default(), AbiArgs::default()).await
 }
 
 /// Completes `request` from `args` and sends it. An absent chain is the base ledger.
@@ -98,7 +110,9 @@ async fn run_transfer(
     source: Option<&str>,
     destination: Option<&str>,
     request: SendRequest,
+    abi: AbiArgs,
 ) -> Result<()> {
+    let decoder = abi.create_decoder()?;
     let client = args.common.create_paying_client(args.priority_fee)?;
     let network = client.network();
     let resolve_chain =
@@ -125,7 +139,12 @@ async fn run_transfer(
             Some(amount) => amount,
             None => compute_max_amount(&client, sender, &request).await?,
         };
-        anyhow::Ok(SendRequest { amount, ..request.clone() })
+        let planned = client.plan_send(sender, &SendRequest { amount, ..request.clone() }).await;
+        // No later step simulates it again.
+        anyhow::Ok(SendRequest {
+            allows_failure: true,
+            ..planned.map_err(|error| describe_plan_error(error, &decoder))?
+        })
     };
     if args.quote {
         let request = complete_request().await.context(refusal.clone())?;
@@ -135,12 +154,21 @@ async fn run_transfer(
             ["maximum fee".into(), format_quantity(quote.max_fee, &network.genesis.registry.assets[0])],
             ["expected duration".into(), format!("{:?}", quote.expected_duration)],
         ];
+        let route = match request.gas_limit {
+            None | Some(0) => None,
+            Some(_) => client.simulate_route(sender, &client.build_send(&request)).await.ok(),
+        };
+        let mut text = format_table(&rows);
+        if let Some(route) = &route {
+            text = format!("{text}\n{}", format_route(&client, route, &decoder).await);
+        }
         let json = json!({
             "gasLimit": quote.gas_limit,
             "maxFee": quote.max_fee.to_string(),
             "expectedDurationMs": quote.expected_duration.as_millis(),
+            "route": route,
         });
-        return args.common.print_result(json, format_table(&rows));
+        return args.common.print_result(json, text);
     }
 
     let request_hash = hash_request(sender, &request, amount);
@@ -164,6 +192,12 @@ async fn run_transfer(
         }
     })
     .await
+}
+
+fn describe_plan_error(error: ClientError, decoder: &Decoder) -> anyhow::Error {
+    let ClientError::WouldFail(mut hop) = error else { return error.into() };
+    hop.revert_reason = describe_revert(&hop, decoder);
+    anyhow::anyhow!("{}; add --allow-failure to send it anyway", ClientError::WouldFail(hop))
 }
 
 /// Identifies what a command asks for. The deadline is left out, because a retry may allow more time.
@@ -228,8 +262,8 @@ async fn compute_max_amount(client: &Client, sender: Address, request: &SendRequ
     if request.asset.is_zero() {
         // With fee fields, an estimate needs funds for the gas besides the amount, so it is made for 1 wei. The digits
         // of the amount and of the deadline change the gas of the call data slightly.
-        let fee =
-            client.quote_message(sender, &SendRequest { amount: amount.min(1), ..request.clone() }).await?.max_fee;
+        let probe = SendRequest { amount: amount.min(1), allows_failure: true, ..request.clone() };
+        let fee = client.quote_message(sender, &probe).await?.max_fee;
         amount = amount.saturating_sub(fee + fee / 16);
     }
     ensure!(amount > 0, "insufficient funds: the balance leaves nothing to send");

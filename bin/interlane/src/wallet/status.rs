@@ -10,6 +10,7 @@ use interlane_rpc_types::{DropReason, ErrorCode, MessageStep};
 use serde_json::json;
 
 use super::CommonArgs;
+use super::abi::AbiArgs;
 use super::account::resolve_address;
 use super::format::{format_quantity, format_table, format_time, get_chain_name, report_omissions};
 use super::payment::UnresolvedPayment;
@@ -34,11 +35,13 @@ pub struct Args {
     #[arg(long)]
     cursor: Option<WalletCursor>,
     #[command(flatten)]
+    abi: AbiArgs,
+    #[command(flatten)]
     common: CommonArgs,
 }
 
 pub async fn show_status(args: Args) -> Result<()> {
-    let client = args.common.create_client()?;
+    let (client, decoder) = (args.common.create_client()?, args.abi.create_decoder()?);
     let hash = parse::parse_hash(&args.query).ok();
     // This holds no record's lock, so that a repeated command can resume its payment meanwhile.
     let mut records = list_readable_records(&PaymentStore::open(&client));
@@ -63,6 +66,9 @@ pub async fn show_status(args: Args) -> Result<()> {
             };
             *message = result.context(UnresolvedPayment::from_message(message))?;
         }
+    }
+    for message in messages.iter_mut().filter(|message| message.revert_reason.is_none()) {
+        message.revert_reason = message.revert_data.as_ref().and_then(|data| decoder.decode_error(data));
     }
     args.common.print_result(json!(messages), format_messages(&client, &messages).await)?;
     if let Some(message) = messages.iter().find(|message| hash.is_some() && message.status == Status::Unknown) {

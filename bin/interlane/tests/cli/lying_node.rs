@@ -158,7 +158,7 @@ async fn client_detects_each_lie_and_fails_over() {
     let paid = client.wait_for_outcome(source, client.send_message(&wallet, &payment).await.unwrap()).await.unwrap();
     let earlier_outcome = destination_node.fetch_answer(OUTCOME, json!([source, 0])).await;
     let earlier_channel = source_node.fetch_answer(CHANNEL, json!([destination])).await;
-    let call = SendRequest { payload: [1].into(), ..payment };
+    let call = SendRequest { payload: [1].into(), allows_failure: true, ..payment };
     let failed = client.wait_for_outcome(source, client.send_message(&wallet, &call).await.unwrap()).await.unwrap();
     assert_eq!((paid.status, failed.status), (Status::Executed, Status::Returned));
 

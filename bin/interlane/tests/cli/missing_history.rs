@@ -66,7 +66,7 @@ async fn missing_history_gives_right_answers_or_names_the_cause() {
     let payment = SendRequest { source, destination, recipient: wallet.address(), ..SendRequest::default() };
     let mut outcomes = Vec::new();
     for (payload, expected) in [(vec![1], Status::Returned), (vec![], Status::Executed)] {
-        let request = SendRequest { payload: payload.into(), ..payment.clone() };
+        let request = SendRequest { payload: payload.into(), allows_failure: true, ..payment.clone() };
         let id = client.send_message(&wallet, &request).await.unwrap();
         assert_eq!(client.wait_for_outcome(source, id).await.unwrap().status, expected);
         outcomes.push((id, expected));

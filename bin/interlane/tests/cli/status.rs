@@ -219,7 +219,7 @@ async fn add_fastest_endpoint(
 #[tokio::test]
 async fn one_endpoint_chooses_no_revert_reason() {
     let devnet = TestDevnet::start().await;
-    let output = devnet.run_command(&format_send(1, "--payload 01 --json")).await;
+    let output = devnet.run_command(&format_send(1, "--payload 01 --allow-failure --json")).await;
     let failed: MessageStatus = serde_json::from_slice(&output.stdout).unwrap();
     let liar = LyingNode::start(&devnet.devnet.network_file, 1).await;
     let mut report = liar.fetch_answer(STATUS, json!([failed.id])).await;
@@ -248,7 +248,7 @@ async fn a_false_time_hides_no_newer_message() {
 async fn one_of_two_endpoints_hides_no_step() {
     let devnet = TestDevnet::start().await;
     expect_success(devnet.run_command(&format_send(1, "")).await);
-    let output = devnet.run_command(&format_send(2, "--payload 01 --json")).await;
+    let output = devnet.run_command(&format_send(2, "--payload 01 --allow-failure --json")).await;
     let failed: MessageStatus = serde_json::from_slice(&output.stdout).unwrap();
     let (mut network, mut liars) = (devnet.devnet.network_file.clone(), Vec::new());
     for (index, steps) in [&["queued", "returned"][..], &["delivered"]].into_iter().enumerate() {

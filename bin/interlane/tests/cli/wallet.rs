@@ -24,7 +24,9 @@ async fn commands_report_outcomes_and_name_the_cause_of_errors() {
         .await;
     assert_eq!(paid.status, Status::Executed);
     let output = network
-        .run_command(&format!("send --from rollup-0 --to rollup-1 --amount 2 --payload 01 --recipient {RECIPIENT}"))
+        .run_command(&format!(
+            "send --from rollup-0 --to rollup-1 --amount 2 --payload 01 --allow-failure --recipient {RECIPIENT}"
+        ))
         .await;
     expect_failure(&output, "the message was returned");
     assert!(String::from_utf8_lossy(&output.stdout).contains("RecipientHasNoCode"));

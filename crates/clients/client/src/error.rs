@@ -6,7 +6,7 @@ use std::time::Duration;
 use alloy_primitives::Bytes;
 use interlane_execution::TransactionError;
 use interlane_primitives::{Address, Amount, ChainId, Hash};
-use interlane_rpc_types::ErrorCode;
+use interlane_rpc_types::{ErrorCode, Hop, HopStatus};
 use interlane_settlement::ConfigurationError;
 use jsonrpsee::core::ClientError as RpcError;
 
@@ -68,6 +68,9 @@ pub enum ClientError {
     InvalidPayout { number: usize, cause: String },
     #[error("the payouts need {total} of the smallest unit of asset {asset}, and the balance is {balance}")]
     UnaffordablePayouts { asset: Address, total: Amount, balance: Amount },
+    /// The simulated delivery of a send, which was therefore not signed.
+    #[error("the recipient's call would fail: {}", describe_failure(.0))]
+    WouldFail(Box<Hop>),
     #[error("wrong key: the transaction's sender is {expected}, and the key belongs to {actual}")]
     WrongSigner { expected: Address, actual: Address },
     #[error(transparent)]
@@ -126,6 +129,15 @@ impl From<RpcError> for ClientError {
         let revert_data = refusal.data().and_then(|data| serde_json::from_str(data.get()).ok());
         Self::Refused { code: refusal.code(), message, revert_data }
     }
+}
+
+fn describe_failure(hop: &Hop) -> String {
+    let reason = match hop.status {
+        HopStatus::Expired => Some("its deadline is too near".into()),
+        _ => hop.revert_reason.clone().or(hop.revert_data.as_ref().map(ToString::to_string)),
+    };
+    let need = hop.required_gas.map(|gas| format!("; it needs {gas} gas")).unwrap_or_default();
+    escape_text(reason.as_deref().unwrap_or("no reason")) + &need
 }
 
 /// Joins `error` and its sources, because the reason for a failed connection is several sources deep.

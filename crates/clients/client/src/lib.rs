@@ -40,6 +40,7 @@ pub mod parse;
 mod payouts;
 mod receipts;
 mod relay;
+mod routes;
 mod search;
 mod send;
 mod signing;

@@ -122,7 +122,7 @@ impl Client {
     }
 
     /// Returns the first result that `is_final` accepts, or else any other result, or else a chain's error.
-    async fn search_chains<T, F>(
+    pub(crate) async fn search_chains<T, F>(
         &self,
         search_chain: impl Fn(ChainId) -> F,
         is_final: impl Fn(&T) -> bool,

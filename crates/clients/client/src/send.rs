@@ -35,8 +35,11 @@ pub struct SendRequest {
     pub amount: Amount,
     pub deadline: Deadline,
     pub payload: Bytes,
-    /// Gas of the recipient's call. By default 500,000 with a payload, and otherwise 0, which makes a plain payment.
+    /// Gas of the recipient's call. Without a payload it is 0 by default, which makes a plain payment. With one,
+    /// [`Client::plan_send`] chooses it, or else it is 500,000.
     pub gas_limit: Option<u64>,
+    /// Sends a call even if its simulation fails.
+    pub allows_failure: bool,
 }
 
 /// The price and duration of a message.
@@ -87,9 +90,9 @@ impl Client {
         Ok(self.build_send(request))
     }
 
-    /// Returns what `request` would cost `sender`, or the reason why the gateway would refuse it.
+    /// Returns what `request` would cost `sender`, or the reason why the gateway or the recipient would refuse it.
     pub async fn quote_message(&self, sender: Address, request: &SendRequest) -> Result<Quote, ClientError> {
-        let transaction = self.prepare_send(request).await?;
+        let transaction = self.prepare_send(&self.plan_send(sender, request).await?).await?;
         let (gas_limit, fee_cap) =
             tokio::try_join!(self.estimate_gas(sender, &transaction), self.fetch_fee_cap(request.source))?;
         let max_fee = Amount::from(gas_limit) * fee_cap;
@@ -99,9 +102,10 @@ impl Client {
     /// Sends `request` exactly once, and returns the message's id once it is finalized on the source.
     ///
     /// After [`ClientError::Unresolved`] it may still be sent; after any other error it never will. To survive a crash
-    /// or a dropped future too, use [`Self::prepare_send`] and [`Self::send_transaction`], and store the transaction.
+    /// or a dropped future too, use [`Self::plan_send`], [`Self::prepare_send`] and [`Self::send_transaction`], and
+    /// store the transaction.
     pub async fn send_message(&self, wallet: &Wallet, request: &SendRequest) -> Result<MessageId, ClientError> {
-        let request = self.prepare_send(request).await?;
+        let request = self.prepare_send(&self.plan_send(wallet.address(), request).await?).await?;
         self.send_transaction(wallet, &request, Route::Sequencer, |_| {}).await?.get_message_id()
     }
 }

@@ -10,6 +10,7 @@ mod overview;
 mod proofs;
 mod search;
 mod stalls;
+mod trace;
 mod tracking;
 mod wallet_lookup;
 
@@ -35,7 +36,7 @@ use crate::tracking::ProvedMessages;
 const CONTENT_SECURITY_POLICY: &str = "default-src 'self'; frame-ancestors 'none'; base-uri 'none'";
 
 /// The path, media type and contents of each file of the page.
-const WEB_FILES: [(&str, &str, &str); 11] = [
+const WEB_FILES: [(&str, &str, &str); 12] = [
     ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
     ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
     ("/style.css", "text/css", include_str!("../web/style.css")),
@@ -46,6 +47,7 @@ const WEB_FILES: [(&str, &str, &str); 11] = [
     ("/outages.js", "text/javascript", include_str!("../web/outages.js")),
     ("/members.js", "text/javascript", include_str!("../web/members.js")),
     ("/results.js", "text/javascript", include_str!("../web/results.js")),
+    ("/trace.js", "text/javascript", include_str!("../web/trace.js")),
     ("/messages.js", "text/javascript", include_str!("../web/messages.js")),
 ];
 
@@ -72,8 +74,10 @@ pub async fn serve(listener: TcpListener, network: NetworkFile, prober: HealthPr
         proved_messages: ProvedMessages::default(),
         proved_transactions: ProvedTransactions::default(),
     });
-    let mut router =
-        Router::new().route("/api/overview", get(get_overview)).route("/api/search", get(search::search_messages));
+    let mut router = Router::new()
+        .route("/api/overview", get(get_overview))
+        .route("/api/search", get(search::search_messages))
+        .route("/api/trace", get(trace::trace_route));
     for (path, media_type, contents) in WEB_FILES {
         let headers = [(header::CONTENT_TYPE, media_type), (header::CONTENT_SECURITY_POLICY, CONTENT_SECURITY_POLICY)];
         router = router.route(path, get((headers, contents)));

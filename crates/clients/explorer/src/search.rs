@@ -12,7 +12,7 @@ use interlane_client::parse::{parse_address, parse_hexadecimal};
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use interlane_rpc_types::{ErrorCode, Status};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Explorer;
 use crate::hash_lookup::{DropSummary, TransactionSummary};
@@ -33,6 +33,14 @@ pub(crate) struct SearchQueue {
 impl Default for SearchQueue {
     fn default() -> Self {
         Self { admitted: Semaphore::new(MAX_ADMITTED_SEARCHES), running: Semaphore::new(MAX_RUNNING_SEARCHES) }
+    }
+}
+
+impl SearchQueue {
+    pub async fn acquire_permits(&self) -> Result<[SemaphorePermit<'_>; 2], (StatusCode, String)> {
+        let describe_overload = |_| (StatusCode::TOO_MANY_REQUESTS, "Too many searches are waiting.".to_owned());
+        let admission = self.admitted.try_acquire().map_err(describe_overload)?;
+        Ok([admission, self.running.acquire().await.expect("the semaphore is never closed")])
     }
 }
 
@@ -111,9 +119,7 @@ pub(crate) async fn search_messages(
     State(explorer): State<Arc<Explorer>>,
     Query(SearchRequest { query, limit, cursor }): Query<SearchRequest>,
 ) -> Result<Json<SearchResult>, (StatusCode, String)> {
-    let describe_overload = |_| (StatusCode::TOO_MANY_REQUESTS, "Too many searches are waiting.".to_owned());
-    let _admission = explorer.searches.admitted.try_acquire().map_err(describe_overload)?;
-    let _permit = explorer.searches.running.acquire().await;
+    let _permits = explorer.searches.acquire_permits().await?;
     let bytes = parse_hexadecimal(&query).unwrap_or_default();
     let mut result = match bytes.len() {
         32 => explorer.find_hash(Hash::from_slice(&bytes)).boxed().await,

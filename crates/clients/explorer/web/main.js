@@ -4,6 +4,7 @@ import { createElement, formatDuration, setChildren, shortenHash } from "./eleme
 import { renderOldSections, renderStalls } from "./outages.js";
 import { renderOverview } from "./overview.js";
 import { EMPTY_RESULT, isResultFinal, mergeResults, renderResult } from "./results.js";
+import { createTraceLink, isTraceFinal, renderTrace } from "./trace.js";
 
 const REFRESH_INTERVAL_MS = 1000;
 /** The first request starts the server's samplers, so the second follows soon. */
@@ -35,10 +36,13 @@ async function fetchJson(path, signal) {
 }
 
 function renderSearch(overview) {
-  const { query, result, inputError } = search;
+  const { query, result, trace, inputError } = search;
   if (inputError) return [createElement("p", { class: "problem", role: "alert" }, inputError)];
+  if (trace) return renderTrace(trace, getChainName);
   if (!result || (!overview && !server.hasFailed)) return ["Searching…"];
-  return renderResult(result, { query, getChainName, baseTimeMs: overview?.base?.headTimestampMs });
+  const hasRoute = !result.wallet && (result.transaction || result.messages.some(({ status }) => status !== "pending"));
+  const sections = renderResult(result, { query, getChainName, baseTimeMs: overview?.base?.headTimestampMs });
+  return [...sections, hasRoute ? createTraceLink(query) : null];
 }
 
 /** Draws the page from the last answers. It also runs without new ones, so that their age shows. */
@@ -99,18 +103,35 @@ async function pollSearch(state, parameters, signal) {
   }
 }
 
+/** Repeats a trace until each hop has a status. */
+async function pollTrace(state, parameters, signal) {
+  while (!signal.aborted) {
+    try {
+      const requestSignal = AbortSignal.any([signal, AbortSignal.timeout(SEARCH_TIMEOUT_MS)]);
+      Object.assign(state, { trace: await fetchJson(`api/trace?${parameters}`, requestSignal), inputError: null });
+    } catch (error) {
+      if (!state.trace && error.status) state.inputError = error.message;
+    }
+    renderPage();
+    if (state.trace && isTraceFinal(state.trace)) return;
+    do await sleep(getSearchIntervalMs());
+    while (document.hidden && !signal.aborted);
+  }
+}
+
 function showPage() {
   navigation.abort();
   navigation = new AbortController();
   const parameters = new URLSearchParams(location.hash.slice(1));
-  const [query, cursor] = [parameters.get("query") ?? "", parameters.get("cursor")];
-  search = query === search.query && cursor === search.cursor ? search : { query, cursor };
+  const [query, cursor, view] = [parameters.get("query") ?? "", parameters.get("cursor"), parameters.get("view")];
+  search =
+    query === search.query && cursor === search.cursor && view === search.view ? search : { query, cursor, view };
   document.title = query ? `${shortenHash(query)} · Interlane explorer` : "Interlane explorer";
   document.getElementById("query").value = query;
   document.getElementById("overview").hidden = query !== "";
   document.getElementById("result").hidden = query === "";
   renderPage();
-  if (query) pollSearch(search, parameters, navigation.signal);
+  if (query) (view === "trace" ? pollTrace : pollSearch)(search, parameters, navigation.signal);
 }
 
 document.getElementById("search").onsubmit = (event) => {

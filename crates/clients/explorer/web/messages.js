@@ -21,7 +21,7 @@ const DELIVERY_TITLES = {
   refunded: "Expired",
 };
 
-const createCode = (text) => createElement("code", {}, text);
+export const createCode = (text) => createElement("code", {}, text);
 export const createLink = (query, text = query) =>
   createElement("a", { href: `#${new URLSearchParams({ query })}` }, createCode(text));
 
@@ -34,12 +34,12 @@ function createBadge({ status, unavailableChain }) {
 }
 
 /** Lists the fields that have a value. */
-function createFields(fields) {
+export function createFields(fields) {
   const entries = Object.entries(fields).filter(([, value]) => value != null);
   return createElement("dl", { class: "fields" }, ...entries.flatMap((entry) => createDefinition(...entry)));
 }
 
-function formatAmount({ asset, amount }, assets) {
+export function formatAmount({ asset, amount }, assets) {
   const { symbol, decimals } = assets[asset] ?? { symbol: `units of asset ${asset}`, decimals: 0 };
   const digits = amount.padStart(decimals + 1, "0");
   const pointIndex = digits.length - decimals;
@@ -99,7 +99,7 @@ function describeContent(content, assets) {
 }
 
 /** Returns the recipient's revert reason, or the selector and argument words of an error that the nodes cannot decode. */
-function describeRevert({ revertReason, revertData }) {
+export function describeRevert({ revertReason, revertData }) {
   if (revertReason != null || revertData == null) return revertReason;
   if (revertData.length < 10) return "The call failed without an error, as when it runs out of gas.";
   const words = revertData.slice(10).match(/.{1,64}/g) ?? [];

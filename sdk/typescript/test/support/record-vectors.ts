@@ -43,6 +43,7 @@ async function sendMessage(payload: Hex) {
     asset: network.assets[1].symbol,
     amount: 5n,
     payload,
+    allowFailure: true,
   });
   return { hash, ...(await wallet.waitForMessageOutcome({ hash })) };
 }

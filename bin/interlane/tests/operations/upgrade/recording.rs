@@ -51,7 +51,10 @@ async fn create_history(workspace: &Workspace, client: &Client, payment: &SendRe
     assert!(
         client.execute_transaction(&client.sign_transaction(&wallet, call).await.unwrap()).await.unwrap().is_success
     );
-    let id = client.send_message(&wallet, &SendRequest { payload: bytes!("01"), ..payment.clone() }).await.unwrap();
+    let id = client
+        .send_message(&wallet, &SendRequest { payload: bytes!("01"), allows_failure: true, ..payment.clone() })
+        .await
+        .unwrap();
     assert_eq!(client.wait_for_outcome(payment.source, id).await.unwrap().status, Status::Returned);
     execute_payment(client, &wallet, payment).await;
     contract
