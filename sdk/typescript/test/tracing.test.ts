@@ -244,6 +244,18 @@ test("unsupported parameters and excessive traces are refused by name", async ()
   assert.deepEqual([limited.failed, limited.structLogs.length], [true, 5]);
 });
 
+test("a trace of the deepest recursion is answered", async () => {
+  const contract = createAddress();
+  // It calls itself with all its gas.
+  const stateOverrides = { [contract]: { code: "0x5f5f5f5f5f305af1" } };
+  const trace = (tracer: string) => getResult(sourceUrl, "debug_traceCall", { to: contract }, "latest", { tracer, stateOverrides });
+  let depth = 0;
+  for (let frame = await trace("callTracer"); frame; frame = frame.calls?.[0]) depth += 1;
+  assert.ok(depth > 400, `depth ${depth}`);
+  assert.equal((await trace("flatCallTracer")).length, depth);
+  assert.equal((await trace("erc7562Tracer")).calls.length, 1);
+});
+
 test("cast run gives the true result of a token transfer, of deliveries and of a return", async () => {
   const transfer = { address: token, abi: erc20Abi, functionName: "transfer", args: [createAddress(), 5n] } as const;
   const hash = await wallet.writeContract(transfer);

@@ -168,6 +168,11 @@ impl ChannelsUpdater {
             && *entry == Return::from_message(id, message, entry.reason, *release_index)
     }
 
+    /// Accepts any deadline, for a simulation whose time can move back.
+    pub fn ignore_deadlines(&mut self) {
+        self.timestamp_ms = 0;
+    }
+
     /// Makes entries of rules version 1 void. The old escrow has closed, so only a lying producer can have one.
     pub fn void_old_entries(&mut self) {
         self.voids_old_entries = true;

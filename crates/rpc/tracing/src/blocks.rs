@@ -16,10 +16,12 @@ use revm_inspectors::transfer::TRANSFER_LOG_EMITTER;
 
 use crate::{Limits, Result, TraceError};
 
+/// A call, with the nonce that its request names.
+type NumberedCall = (CallRequest, Option<u64>);
+
 /// The checked parameters.
 pub struct BlockSimulation {
-    /// Each call has the nonce that the request names.
-    pub blocks: Vec<(Overrides, Vec<(CallRequest, Option<u64>)>)>,
+    pub blocks: Vec<(Overrides, Vec<NumberedCall>)>,
     pub traces_transfers: bool,
     /// Whether nonces and fees are checked.
     pub has_validation: bool,
@@ -100,7 +102,7 @@ fn simulate_block(
     simulator: &mut Simulator,
     simulation: &BlockSimulation,
     mut header: alloy_consensus::Header,
-    requests: Vec<(CallRequest, Option<u64>)>,
+    requests: Vec<NumberedCall>,
     remaining_gas: &mut u64,
     limits: Limits,
 ) -> Result<SimulatedBlock> {

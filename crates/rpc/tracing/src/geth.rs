@@ -269,6 +269,12 @@ impl MeteredInspector {
         (inputs, CallOutcome::new(result, 0..0))
     }
 
+    /// Returns whether the frame is within the limits. `flatCallTracer` gives it an index for each of its ancestors.
+    fn enter_frame(&mut self, input_length: usize) -> bool {
+        self.frame_count += 1;
+        self.meter.try_reserve(FRAME_BYTES + 2 * input_length + size_of::<usize>() * self.frame_count)
+    }
+
     /// Returns whether the frame that has ended with `output` is the outermost one, or `None` beyond the limits.
     fn leave_frame(&mut self, output: &Bytes) -> Option<bool> {
         self.frame_count -= 1;
@@ -303,8 +309,7 @@ impl Inspector<EvmContext> for MeteredInspector {
     }
 
     fn call(&mut self, context: &mut EvmContext, inputs: &mut CallInputs) -> Option<CallOutcome> {
-        self.frame_count += 1;
-        self.meter.try_reserve(FRAME_BYTES + 2 * inputs.input.len()).then(|| self.inner.call(context, inputs));
+        self.enter_frame(inputs.input.len()).then(|| self.inner.call(context, inputs));
         None
     }
 
@@ -317,8 +322,7 @@ impl Inspector<EvmContext> for MeteredInspector {
     }
 
     fn create(&mut self, context: &mut EvmContext, inputs: &mut CreateInputs) -> Option<CreateOutcome> {
-        self.frame_count += 1;
-        self.meter.try_reserve(FRAME_BYTES + 2 * inputs.init_code().len()).then(|| self.inner.create(context, inputs));
+        self.enter_frame(inputs.init_code().len()).then(|| self.inner.create(context, inputs));
         None
     }
 

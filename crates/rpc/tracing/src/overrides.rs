@@ -8,6 +8,8 @@ use crate::{Result, TraceError};
 
 /// The year 2242. Prices count time in 64 bits of nanoseconds.
 pub(crate) const MAX_TIMESTAMP_SECONDS: u64 = 1 << 33;
+/// Of all accounts together. An estimate analyzes the code again for each of its runs.
+const MAX_CODE_BYTES: usize = 1 << 20;
 
 /// Returns `None` if nothing is overridden.
 pub fn convert_overrides(
@@ -17,6 +19,12 @@ pub fn convert_overrides(
     let (state, block) = (state.unwrap_or_default(), block.unwrap_or_default());
     if state.is_empty() && block == Default::default() {
         return Ok(None);
+    }
+    let code_bytes: usize = state.values().filter_map(|account| account.code.as_ref()).map(|code| code.len()).sum();
+    if code_bytes > MAX_CODE_BYTES {
+        return Err(TraceError::InvalidParameters(format!(
+            "the overrides have {code_bytes} bytes of code, maximum {MAX_CODE_BYTES}"
+        )));
     }
     let mut overrides = Overrides { block: convert_block(block)?, ..Overrides::default() };
     for (address, account) in state {

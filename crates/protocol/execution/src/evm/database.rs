@@ -260,6 +260,10 @@ impl Database for StateDatabase {
         if let Some(code) = self.overridden_codes.get(&hash) {
             return Ok(code.clone());
         }
+        // A failed lookup of old state reads as zero, and its reader then discards the result.
+        if hash.is_zero() && self.parent.0.trie.past_layer().is_some() {
+            return Ok(Bytecode::default());
+        }
         let code = self.parent.0.context.codes.get(&hash).expect("the code store holds every code hash of the state");
         self.loaded_code_bytes += code.0.len();
         Ok(code.0)

@@ -211,6 +211,7 @@ impl Machine {
     /// Accepts any nonce, a contract as the sender and [`MAX_CALL_GAS`].
     pub fn enable_simulation(&mut self) {
         let context = &mut self.0.ctx;
+        context.chain.channels.ignore_deadlines();
         context.cfg.disable_eip3607 = true;
         context.cfg.disable_nonce_check = true;
         context.cfg.tx_gas_limit_cap = Some(MAX_CALL_GAS);

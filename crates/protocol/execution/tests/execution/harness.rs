@@ -202,6 +202,10 @@ impl Network {
             InputContent::Batches(vec![info]),
         );
         let executed = self.execute_input(parent, &input, &batch)?;
+        // Tracing depends on this, under every rules version.
+        let anchor = &self.headers[&input.anchor.height];
+        let mut simulator = parent.start_replay(&executed.block.header, anchor, &self.registry).unwrap();
+        executed.block.receipts.iter().for_each(|receipt| simulator.replay_receipt(receipt).unwrap());
         self.states.insert(chain, executed.state.clone());
         self.outbox.extend(executed.outbox.clone());
         let block = ChainBlock::clone(&executed.block);

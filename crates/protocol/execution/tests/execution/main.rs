@@ -16,5 +16,6 @@ mod prices;
 mod references;
 mod rules;
 mod sends;
+mod simulation;
 mod state;
 mod transactions;
