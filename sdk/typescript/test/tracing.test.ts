@@ -248,7 +248,8 @@ test("a trace of the deepest recursion is answered", async () => {
   const contract = createAddress();
   // It calls itself with all its gas.
   const stateOverrides = { [contract]: { code: "0x5f5f5f5f5f305af1" } };
-  const trace = (tracer: string) => getResult(sourceUrl, "debug_traceCall", { to: contract }, "latest", { tracer, stateOverrides });
+  const trace = (tracer: string) =>
+    getResult(sourceUrl, "debug_traceCall", { to: contract }, "latest", { tracer, stateOverrides });
   let depth = 0;
   for (let frame = await trace("callTracer"); frame; frame = frame.calls?.[0]) depth += 1;
   assert.ok(depth > 400, `depth ${depth}`);
