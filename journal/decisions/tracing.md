@@ -47,7 +47,3 @@ The mock for `forge test` inherits the emulator and adds a queue, so forks, repl
 - The first traces had an empty root with the real one below it. Inspectors take the journal's depth 0 for the root, and the handler opens a checkpoint around it.
 - alloy's types ignore unknown members of trace options and block overrides, so a misspelled `timeStamp` gave a result for the wrong time. The names are now checked.
 - An overridden time before the block let the gateway accept a deadline that the outbox then refused with a panic. It was found by reading, as was [another panic](../bugs/old-state-code-hash.md).
-
-## Measurements
-
-@MEASUREMENTS@

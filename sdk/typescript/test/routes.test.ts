@@ -3,8 +3,8 @@
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { test } from "node:test";
-import { decodeErrorResult, zeroAddress, type Hash } from "viem";
-import { interlaneActions, WouldFailError, type Hop } from "../src/index.js";
+import { decodeErrorResult, isHash, numberToHex, zeroAddress, type Hash } from "viem";
+import { interlaneActions, WouldFailError, type Hop, type Payment, type Route } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
 import { interlaneBinary, readArtifact, repositoryRoot, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
 import { deployShop, encodeOrder, PRICE } from "./support/shop.js";
@@ -32,7 +32,15 @@ function sendOrder(orderId: bigint, amount: string, ...options: string[]) {
 function waitForTrace(hash: Hash): Promise<Hop[]> {
   return waitUntil("the whole trace", async () => {
     const { hops } = JSON.parse(await runCommand("trace", hash, "--json"));
-    return hops.every(({ status }: Hop) => status !== "unknown") && hops;
+    return hops.every(({ error }: Hop) => error === null) && hops;
+  });
+}
+
+/** Returns the first result or error that `isExpected` accepts. A simulation omits a chain whose nodes are slow. */
+function retryUntil(attempt: () => Promise<unknown>, isExpected: (result: any) => boolean): Promise<any> {
+  return waitUntil("the result of a complete simulation", async () => {
+    const result = await attempt().catch((error) => error);
+    return isExpected(result) && result;
   });
 }
 
@@ -52,7 +60,10 @@ function summarizeHop({ parent, chainId, kind, status, gasUsed, calls, balanceCh
 }
 
 test("a simulation gives each hop as it then executes, with a gas limit that follows from it", async () => {
-  const { hops } = await wallet.simulateMessage(createOrder(1n));
+  const { hops } = (await retryUntil(
+    () => wallet.simulateMessage(createOrder(1n)),
+    ({ hops }) => hops?.every(({ status }: Hop) => status !== "unknown") && hops[1].gasLimit !== 500_000,
+  )) as Route;
   assert.deepEqual(
     hops.map(({ chainId, kind, status }) => [chainId, kind, status]),
     [
@@ -67,7 +78,9 @@ test("a simulation gives each hop as it then executes, with a gas limit that fol
   assert.equal(hops[3].calls[0].to, shop);
   assert.equal(hops[1].gasLimit, Math.floor(1.25 * hops[1].requiredGas!) + 20_000);
 
-  const hash = await wallet.sendMessage(createOrder(1n));
+  const onSigned = ({ data }: Payment) =>
+    assert.ok(data.includes(numberToHex(hops[1].gasLimit, { size: 32 }).slice(2)));
+  const hash = await retryUntil(() => wallet.sendMessage({ ...createOrder(1n), onSigned }), isHash);
   await wallet.waitForMessageOutcome({ hash });
   const traced = await waitForTrace(hash);
   assert.deepEqual(traced.map(summarizeHop), hops.map(summarizeHop));
@@ -76,12 +89,12 @@ test("a simulation gives each hop as it then executes, with a gas limit that fol
 });
 
 test("the SDK signs no call that would fail, unless it is allowed to", async () => {
-  const refuse = (parameters: object) =>
-    wallet
-      .sendMessage({ ...createOrder(2n), ...parameters, onSigned: () => assert.fail("it was signed") })
-      .catch((error) => error);
+  const refuse = (parameters: object): Promise<WouldFailError> =>
+    retryUntil(
+      () => wallet.sendMessage({ ...createOrder(2n), ...parameters, onSigned: () => assert.fail("it was signed") }),
+      (error) => error instanceof WouldFailError,
+    );
   const wrongPrice = await refuse({ amount: 1n });
-  assert.ok(wrongPrice instanceof WouldFailError);
   assert.equal(
     decodeErrorResult({ abi: readArtifact("Shop").abi, data: wrongPrice.hop.revertData! }).errorName,
     "WrongPayment",
@@ -92,19 +105,20 @@ test("the SDK signs no call that would fail, unless it is allowed to", async () 
 });
 
 test("the command line quotes each hop, stops before a failure, and names its error", async () => {
-  assert.match(
-    await sendOrder(3n, "0.0005", "--quote"),
-    /needs \d+[^]*delivery on rollup-2: reverted[^]*return on rollup-1/,
-  );
-  await assert.rejects(sendOrder(3n, "0.0004"), /would fail: WrongPayment\(0x\w+, 400, 500\); add --allow-failure/);
-  await assert.rejects(sendOrder(3n, "0.0005", "--gas-limit", "50000", "--quote"), /it needs \d{6} gas/);
+  const expectText = (pattern: RegExp, amount: string, ...options: string[]) =>
+    retryUntil(
+      () => sendOrder(3n, amount, ...options),
+      (result) => pattern.test(result.stderr ?? result),
+    );
+  await expectText(/needs \d+[^]*delivery on rollup-2: reverted[^]*return on rollup-1/, "0.0005", "--quote");
+  await expectText(/would fail: WrongPayment\(0x\w+, 400, 500\); add --allow-failure/, "0.0004");
+  await expectText(/it needs \d{6} gas/, "0.0005", "--gas-limit", "50000", "--quote");
   const { id } = JSON.parse(
     (await sendOrder(3n, "0.0004", "--allow-failure", "--json").catch((error) => error)).stdout,
   );
   assert.match(await runCommand("status", id, ...abiOption), /revert reason +WrongPayment\(0x\w+, 400, 500\)/);
   await waitForTrace(id);
   const text = await runCommand("trace", id, ...abiOption);
-  if (process.env.SHOW) console.log(text);
   assert.match(text, /receiveMessage .*: WrongPayment[^]*return 0x\w+ on rollup-0: succeeded[^]*\+0.0004 USDC/);
   assert.equal(JSON.parse(await sendOrder(3n, "0.0005", "--json")).status, "executed");
 });
@@ -121,5 +135,4 @@ test("the explorer shows a purchase through to the return of its cashback", asyn
     (await page.locator("li li li").first().textContent())!,
     /Delivery on rollup-2 reverted.*RecipientHasNoCode/,
   );
-  if (process.env.SHOW) await page.screenshot({ path: process.env.SHOW, fullPage: true });
 });

@@ -7,7 +7,7 @@ use crate::harness::*;
 #[test]
 fn a_send_is_simulated_at_an_overridden_time_before_the_block() {
     let mut network = Network::new();
-    network.send_message(A, create_payment(B, TOKEN, 5));
+    network.execute_items(A, &[]);
     let send = IGateway::sendCall { deadlineMs: 2, ..create_payment(B, TOKEN, 5) };
     let request = CallRequest { from: network.wallet.address(), ..create_request(GATEWAY_ADDRESS, &send.abi_encode()) };
     let error = network.states[&A].call(&request, &network.registry).unwrap_err();
