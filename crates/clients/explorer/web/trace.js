@@ -55,8 +55,12 @@ function renderHop(index, trace, getChainName) {
   return createElement(
     "li",
     {},
-    createElement("strong", {}, `${TITLES[hop.kind]} on ${getChainName(hop.chainId)} `),
-    createElement("span", { class: `status ${STATUS_CLASSES[hop.status]}` }, hop.status),
+    createElement(
+      "div",
+      {},
+      createElement("strong", {}, `${TITLES[hop.kind]} on ${getChainName(hop.chainId)} `),
+      createElement("span", { class: `status ${STATUS_CLASSES[hop.status]}` }, hop.status),
+    ),
     fields,
     children.length > 0 ? createElement("ol", { class: "timeline" }, ...children) : null,
   );

@@ -57,12 +57,14 @@ fn get_max_count(method: &str) -> usize {
 /// Checks the unparsed `parameters` of a call of `method`. A further `null` is an absent parameter.
 pub(crate) fn check_arity(method: &str, parameters: &str) -> Result<()> {
     let max_count = get_max_count(method);
-    // A list of transactions is too long to parse twice. Most other calls have commas only between their parameters.
-    let is_one_list =
-        || parameters.ends_with("\"]]") && memchr::memchr(b']', parameters.as_bytes()) == Some(parameters.len() - 2);
-    if (max_count == 1 && parameters.starts_with("[[") && is_one_list())
-        || (max_count > 0 && memchr::memchr_iter(b',', parameters.as_bytes()).nth(max_count - 1).is_none())
-    {
+    // Wallets' calls are not parsed twice: they have one flat list or object, or commas only between their parameters.
+    let is_single_value = match parameters.as_bytes() {
+        [b'[', b'[', inner @ .., b']', b']'] => memchr::memchr(b']', inner).is_none(),
+        [b'[', b'{', inner @ .., b'}', b']'] => memchr::memchr(b'}', inner).is_none(),
+        _ => false,
+    };
+    let has_few_commas = || memchr::memchr_iter(b',', parameters.as_bytes()).nth(max_count - 1).is_none();
+    if max_count > 0 && (is_single_value || has_few_commas()) {
         return Ok(());
     }
     let values = serde_json::from_str::<Vec<&RawValue>>(parameters).or_else(|_| {
@@ -92,6 +94,8 @@ mod tests {
             ("interlane_getSupply", r#"["0x1"]"#, false),
             ("interlane_getSupply", r#"{"block":"0x1"}"#, false),
             ("interlane_sendRawTransactions", r#"[["0x01","0x02"]]"#, true),
+            ("interlane_sendRawTransactions", r#"[["0x01"],["0x02"]]"#, false),
+            ("eth_fillTransaction", r#"[{"to":null,"value":"0x1"},{}]"#, false),
             ("interlane_getBalanceProof", r#"["0x01","0x02"]"#, true),
             ("interlane_getBalanceProof", r#"["0x01","0x02","latest"]"#, false),
         ] {
