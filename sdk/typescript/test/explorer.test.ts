@@ -155,7 +155,12 @@ test("a timeline links to follow-on messages, and gives a revert's reason and re
     rewards.address,
   ]);
   for (const recipient of [payment.recipient, shop.address]) {
-    const hash = await wallet.sendMessage({ ...payment, recipient, payload: numberToHex(1, { size: 32 }) });
+    const hash = await wallet.sendMessage({
+      ...payment,
+      recipient,
+      payload: numberToHex(1, { size: 32 }),
+      allowFailure: true,
+    });
     const { id, status } = await wallet.waitForMessageOutcome({ hash });
     await submitSearch(id);
     await waitForText(".status", status);
