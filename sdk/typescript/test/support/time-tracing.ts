@@ -37,11 +37,12 @@ async function timeCall(name: string, method: string, ...params: unknown[]) {
 
 const isGateway = (address: string) => BigInt(address ?? 0) === 0x7786n;
 const findSend = (block: any) => block.transactions.find(({ to }: any) => isGateway(to));
-const findCall = (block: any) => block.transactions.find(({ to, gas }: any) => !isGateway(to) && Number(gas) > 70_000);
+const findCall = (block: any) =>
+  block.transactions.find(({ from, to, gas }: any) => !isGateway(from) && !isGateway(to) && Number(gas) > 70_000);
+const toRequest = ({ from, to, value, input }: any) => ({ from, to, value, input });
 let block;
 do block = (await call("eth_getBlockByNumber", "latest", true)).result;
-while (!findSend(block) || !findCall(block));
-const toRequest = ({ from, to, value, input }: any) => ({ from, to, value, input });
+while (!findSend(block) || !findCall(block) || (await call("eth_call", toRequest(findCall(block)))).error);
 const [send, contractCall] = [findSend(block), findCall(block)].map(toRequest);
 const [tracer, lastHash] = [{ tracer: "callTracer" }, block.transactions.at(-1).hash];
 const loop = [{ to: send.from }, "latest", { ...tracer, stateOverrides: { [send.from]: { code: ENDLESS_LOOP } } }];
