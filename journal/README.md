@@ -43,9 +43,12 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Following the base layer without trusting a validator](decisions/005-following-the-base-layer.md)
 - [Admission and overload](decisions/admission-and-overload.md)
 - [Admission by queueing](decisions/admission-by-queueing.md)
+- [The archive](decisions/archive.md)
 - [An audit that can disagree with the nodes](decisions/audit.md)
+- [One backfill restores what a snapshot skips](decisions/backfill.md)
 - [The baseline, and the workloads since](decisions/baseline.md)
 - [Each chain has a base fee that follows its backlog](decisions/base-fee.md)
+- [Compressing batches](decisions/batch-compression.md)
 - [One batch for each base block](decisions/batch-schedule.md)
 - [Batches in segment files, pruned below k snapshots](decisions/batch-storage.md)
 - [A benchmark that cannot pass vacuously](decisions/benchmark-verdicts.md)
@@ -54,6 +57,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Calls and estimates](decisions/calls-and-estimates.md)
 - [Catching up without delaying the healthy nodes](decisions/catching-up-under-load.md)
 - [Catch-up that keeps its progress](decisions/catch-up-state-machine.md)
+- [Snapshots in chunks that are verified alone](decisions/certified-snapshots.md)
 - [SIMD signatures that libraries check](decisions/checked-simd.md)
 - [How the clients use unchecked queueing](decisions/client-queueing.md)
 - [What the client proves](decisions/client-verification.md)
@@ -76,12 +80,15 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Finality catches up at once after a stall](decisions/finality-stalls.md)
 - [Final review](decisions/final-review.md)
 - [Finding moved and unreachable validators](decisions/finding-validators.md)
+- [One admission job for a flooded chain](decisions/flood-admission.md)
 - [A price of forwarding](decisions/forwarding-price.md)
 - [Revoking a key, and freezing a rollup](decisions/freezing.md)
 - [A further finality wait after a stall](decisions/gap-after-a-stall.md)
 - [The gateway inside revm, with nothing minted or burned](decisions/gateway-and-supply.md)
 - [Hardening: released data, corruption and lying peers](decisions/hardening.md)
 - [Finalized history: append in memory, index in sorted runs](decisions/history-index.md)
+- [Idle connections make room](decisions/idle-connections.md)
+- [Importing a rollup from a state dump](decisions/importing-rollups.md)
 - [Snapshots whose cost follows the changes](decisions/incremental-snapshots.md)
 - [An independent check of the promises](decisions/independent-check.md)
 - [Issuing an added asset on an idle ledger](decisions/issuing-added-assets.md)
@@ -94,6 +101,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Power loss, partitions and lost machines under load](decisions/machine-faults.md)
 - [400 and 1,000 rollups on one machine](decisions/many-rollups.md)
 - [Rules for replacing validators, storage nodes and governors](decisions/membership-rules.md)
+- [Naming another member's failing node](decisions/member-health.md)
 - [One crate owns a pending transaction](decisions/mempool-crate.md)
 - [A message pays its destination, as gas of the sending transaction](decisions/message-fees.md)
 - [Timeouts that do not depend on a message's size](decisions/narrow-links.md)
@@ -102,16 +110,20 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Overload by client](decisions/overload-by-client.md)
 - [State at any block of the last hour](decisions/past-state.md)
 - [One identity for a payment](decisions/payment-identity.md)
+- [Payment logs and references](decisions/payment-references.md)
+- [Planning a placement](decisions/placement-planner.md)
 - [A restart costs no timeout](decisions/planned-restarts.md)
 - [The docs compared with the promises of 8b6a3d3](decisions/promises-compared.md)
 - [Read replicas](decisions/read-replicas.md)
 - [Reading the state of a recent block](decisions/recent-states.md)
+- [Where a payment's time goes across regions](decisions/region-latency.md)
 - [Changes get the checks and the notice of a genesis](decisions/registry-checks.md)
 - [What a relayer receives](decisions/relayer-sharding.md)
 - [Relaying from committed state](decisions/relay-path.md)
 - [Commitments bind a log of releases, and the base layer keeps a balance for each chain](decisions/release-log.md)
 - [Response times of commands, RPC methods and explorer pages](decisions/response-times.md)
 - [Thirty minutes under retention](decisions/retention.md)
+- [One retention floor, and certified snapshots](decisions/retention-floor.md)
 - [A model's review of the changes after 639ee01](decisions/review-after-639ee01.md)
 - [Independent checks of the tests that the fixes changed](decisions/review-of-changed-tests.md)
 - [Review of the overload design](decisions/review-of-overload.md)
@@ -119,6 +131,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [A review of validator epochs and membership](decisions/review-of-validator-epochs.md)
 - [The fixed CPU cost of a rollup node](decisions/rollup-node-cpu.md)
 - [Persistence, replay and snapshots of a rollup node](decisions/rollup-recovery.md)
+- [Simulating a route before it is signed](decisions/route-simulation.md)
 - [Keeping one client from exhausting the RPC server](decisions/rpc-isolation.md)
 - [The RPC server: fitting wallet libraries, and keeping readers away from the chain](decisions/rpc-server.md)
 - [One table of named features instead of comparisons of rules versions](decisions/rules-features.md)
@@ -139,11 +152,13 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [The state on disk: sorted shards under the trie](decisions/state-shards.md)
 - [The state trie](decisions/state-trie.md)
 - [Answering status queries from memory](decisions/status-queries.md)
+- [Small storage groups with their own keys](decisions/storage-groups.md)
 - [The duration of CI](decisions/test-time.md)
 - [Throughput of one machine](decisions/throughput.md)
 - [Where the main job's time goes](decisions/time-budget.md)
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
 - [The time budget with the state on disk](decisions/time-budget-state-on-disk.md)
+- [Tracing, overrides and local EVMs](decisions/tracing.md)
 - [What a sender is told: no refusal after admission, and `dropped`](decisions/transaction-outcomes.md)
 - [The transaction pool and resubmission](decisions/transaction-pool.md)
 - [Transport between nodes](decisions/transport.md)
@@ -154,6 +169,8 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Quotas in a validator](decisions/validator-quotas.md)
 - [A rebuilt validator holds every block that is still needed](decisions/validator-rebuilds.md)
 - [A validator with a lost or old disk never votes twice](decisions/validator-rejoin.md)
+- [What each of forty validators sends](decisions/validator-traffic.md)
+- [The CPU time of a wallet's payment](decisions/wallet-cpu.md)
 - [Wallet lists](decisions/wallet-lists.md)
 - [Serving ordinary wallets](decisions/wallet-requests.md)
 - [The workload runner](decisions/workload-runner.md)
@@ -310,7 +327,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [PAY-48: after `relay --message`, an equal new payment paid nothing](bugs/PAY-48-relay-keeps-record.md)
 - [PAY-49: equal payments of cast vanished when finality took over a second](bugs/PAY-49-latest-nonce.md)
 - [PAY-50: a payment that was replaced at a higher fee looked unpaid](bugs/PAY-50-repriced-payment.md)
-- [PAY-51: a call with several transactions can be refused for bytes that executed long ago (open)](bugs/PAY-51-old-bytes-in-a-backlog.md)
+- [PAY-51: an unchecked refusal of bytes that executed long ago (narrowed, open)](bugs/PAY-51-old-bytes-in-a-backlog.md)
 - [SEC-1: anyone stalls the log with compressed attestations](bugs/SEC-1-compressed-attestations.md)
 - [SEC-2: a subscription kept its parsed argument](bugs/SEC-2-retained-parameters.md)
 - [SEC-3: an idle connection kept its largest answer](bugs/SEC-3-retained-answers.md)
@@ -535,6 +552,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Leads and missing tests of the RPC server](bugs/leads-rpc.md)
 - [Leads on storage and rollup nodes](bugs/leads-storage.md)
 - [Leads on validators and hosts](bugs/leads-validators.md)
+- [A failed lookup of old state could abort a node](bugs/old-state-code-hash.md)
 - [A node died while it restarted itself](bugs/restart-sigpipe.md)
 - [What each client answers when history or a chain is missing](bugs/search-client-answers.md)
 - [Search: the warnings, exceptions and safety options in the docs](bugs/search-documented-exceptions.md)
@@ -542,3 +560,4 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [A search of every peer method, and of every number that a corrupt rollup can commit](bugs/search-peer-methods.md)
 - [Search: what bounds each RPC method](bugs/search-rpc-limits.md)
 - [What both clients decode or verify](bugs/search-shared-vectors.md)
+- [A faulty proposer could hand over to stopped members](bugs/stale-readiness-signal.md)

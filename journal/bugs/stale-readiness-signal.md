@@ -8,4 +8,4 @@
 
 **Test.** `a_proposer_cannot_hand_over_to_members_that_stopped_signalling_seconds_ago`.
 
-**Remains.** The age is counted in blocks, so a signal from just before a halt is still valid just after it.
+**Remains (HALT-23).** The age is counted in blocks, so a signal from just before a halt is still valid just after it. `a_readiness_signal_expires_during_a_halt` is expected to fail.
