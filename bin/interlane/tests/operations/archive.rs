@@ -178,7 +178,9 @@ async fn an_s3_archive_survives_an_outage_and_damage_and_is_replaced_by_a_direct
 #[tokio::test]
 async fn a_replica_from_the_archive_proves_outcomes_that_every_other_node_has_pruned() {
     let workspace = Workspace::new().await;
-    std::fs::write(workspace.get_path("settings.toml"), "retention_ms = 2000").unwrap();
+    // A top-level retention would move the floor before the archiver is named.
+    let settings = "base.retention_ms = 2000\nstorage.retention_ms = 2000\nrollup.retention_ms = 2000";
+    std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
     std::fs::create_dir(workspace.get_path("archive")).unwrap();
     let (_devnet, client, payment) =
         start_devnet(&workspace, &format!("{DEVNET_OPTIONS} --settings settings.toml")).await;

@@ -220,10 +220,6 @@ async fn replicas_start_from_snapshots_on_a_pruned_network() {
     let workspace = Workspace::new().await;
     std::fs::write(workspace.get_path("settings.toml"), "retention_ms = 2000").unwrap();
     let (_devnet, client, payment) = start_devnet(&workspace, "--rollups 2 --settings settings.toml").await;
-    for action in ["set-history --retention 2s --snapshot-interval 1s", "sign --key devnet/keys/governor.key", "submit"]
-    {
-        workspace.run_command(&format!("change --network devnet/network.json {action}")).await;
-    }
     for _ in 0..3 {
         execute_payment(&client, &get_wallet(0), &payment).await;
     }

@@ -9,14 +9,16 @@ use std::path::{Path, PathBuf};
 
 pub use accounts::{create_devnet_allocation, list_devnet_accounts};
 pub use devnet::Devnet;
-use interlane_primitives::{NodeKey, RulesVersion};
+use interlane_primitives::{Genesis, HistoryPolicy, NodeKey, RulesVersion};
 use interlane_rpc_types::NetworkFile;
 pub use ports::PortReservation;
 pub use spec::{FEE_ACCOUNT, LEDGER_CHAIN_ID, LocalSpec, create_asset, create_chain};
 
 use crate::{
-    AllocationFile, HostDirectory, NodeError, PreparedNode, PublicKeys, files, genesis::assemble_network_with_rules,
-    keys, topology::Topology,
+    AllocationFile, HostDirectory, NodeError, PreparedNode, PublicKeys, Settings, files,
+    genesis::assemble_network_with_rules,
+    keys,
+    topology::{HistorySettings, Topology},
 };
 
 /// A node of a local network.
@@ -39,6 +41,23 @@ pub struct LocalNetwork {
     pub fault_key: Option<NodeKey>,
     /// The key of the only governor.
     pub governor_key_path: PathBuf,
+}
+
+/// A new network gets the retention of its nodes, because they prune only below the floor. An existing one keeps its policy.
+fn select_history(settings: &Settings, previous: Option<&Genesis>) -> HistorySettings {
+    let default = HistoryPolicy::default();
+    let interval_ms = default
+        .snapshot_interval_ms
+        .min(settings.retention_ms.map_or(u64::MAX, |retention_ms| retention_ms.div_ceil(2)));
+    let policy = previous.map_or_else(
+        || HistoryPolicy { retention_ms: settings.retention_ms, snapshot_interval_ms: interval_ms, ..default },
+        |genesis| genesis.registry.rules.history.clone(),
+    );
+    HistorySettings {
+        retention_ms: policy.retention_ms,
+        snapshot_interval_ms: Some(policy.snapshot_interval_ms),
+        ..Default::default()
+    }
 }
 
 impl LocalNetwork {
@@ -70,8 +89,11 @@ impl LocalNetwork {
         let chain_geneses = allocations.iter().map(|allocation| allocation.genesis.clone()).collect();
         let rules_version =
             previous.as_ref().map_or(RulesVersion::NEWEST, |genesis| genesis.registry.rules.get_current_version());
+        // Only the genesis gets the policy. A later start without `retention_ms` must keep everything.
+        let history = select_history(&spec.settings, previous.as_ref());
+        let genesis_topology = Topology { history, ..topology.clone() };
         let network_file =
-            assemble_network_with_rules(&topology, &public_keys, chain_geneses, timestamp_ms, rules_version)?;
+            assemble_network_with_rules(&genesis_topology, &public_keys, chain_geneses, timestamp_ms, rules_version)?;
         require!(
             previous.is_none_or(|genesis| genesis == network_file.genesis),
             "{} holds a network with other options or keys; repeat its options, or use another directory",
