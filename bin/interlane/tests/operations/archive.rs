@@ -187,7 +187,8 @@ async fn a_replica_from_the_archive_proves_outcomes_that_every_other_node_has_pr
     let archiver = Archiver::configure(&workspace, workspace.get_path("archive").to_str().unwrap(), &[]);
     let _archiver_process = archiver.start(&workspace);
     // A call of an address without code reverts.
-    let reverted = SendRequest { gas_limit: Some(50_000), deadline: Deadline::Never, ..payment.clone() };
+    let reverted =
+        SendRequest { gas_limit: Some(50_000), deadline: Deadline::Never, allows_failure: true, ..payment.clone() };
     let mut outcomes = Vec::new();
     for (request, expected) in [(&payment, Status::Executed), (&reverted, Status::Returned)] {
         let id = client.send_message(&get_wallet(0), request).await.unwrap();
