@@ -29,3 +29,5 @@ request waits for that block's finality.
 - Only the send's own message stops it. The shop's cashback can fail while the purchase succeeds.
 - Two nodes are asked, and the more favorable answer counts. One liar can therefore neither stop a send nor starve it of gas, while the other answers. It can raise the gas limit, up to 8,000,000, and hide a failure.
 - Without a simulation the send goes on, because a message to an unavailable rollup is valid. Plain payments are not simulated, because they cannot revert.
+
+[tracing.md](tracing.md#measurements) has the response times.

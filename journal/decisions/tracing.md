@@ -47,3 +47,20 @@ The mock for `forge test` inherits the emulator and adds a queue, so forks, repl
 - The first traces had an empty root with the real one below it. Inspectors take the journal's depth 0 for the root, and the handler opens a checkpoint around it.
 - alloy's types ignore unknown members of trace options and block overrides, so a misspelled `timeStamp` gave a result for the wrong time. The names are now checked.
 - An overridden time before the block let the gateway accept a deadline that the outbox then refused with a panic. It was found by reading, as was [another panic](../bugs/old-state-code-hash.md).
+
+## Measurements
+
+`npm run time-tracing` on the busiest rollup of `lanvale.toml --rate-scale 0.2` (6,000 tx/s) with 400,000 wallets. The build had opt-level 1, on 12 cores of a machine with a load average of 50 to 100, so these are upper bounds.
+Medians of 20 requests, in two runs whose blocks had 139 and 170 receipts:
+
+| Request | ms |
+|---|---|
+| `callTracer` of a block's first and last transaction | 3 to 4; 4 to 14 |
+| A block with `callTracer`, `prestateTracer` and the instructions | 6 to 33; 17 to 41; 47 to 66 |
+| `interlane_traceHop`; `interlane_simulateRoute` | 3 to 13; 4 to 5 |
+| `debug_traceCall`; `eth_createAccessList` (one run) | 2.9; 2.4 |
+| `eth_simulateV1` with 1 and 250 calls (one run) | 1.6; 24 |
+| A traced loop of 50,000,000 gas | 245 to 369 |
+
+Whether a flood of traces raises the payments' p99 is open. With 16 connections of the costliest traces, its 2 s windows were at 683 to 904 ms, against 578 to 678 in a run without any. A third run alternated floods and pauses:
+586 to 638 ms in its last flood, and 658 to 795 around its first pause. So the machine's noise was as large as any effect. An address that is already heavy waits behind its own traces: its estimate once took 2.6 s.
