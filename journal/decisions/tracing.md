@@ -63,4 +63,4 @@ Medians of 20 requests, in two runs whose blocks had 139 and 170 receipts:
 | A traced loop of 50,000,000 gas | 245 to 369 |
 
 Whether a flood of traces raises the payments' p99 is open. With 16 connections of the costliest traces, its 2 s windows were at 683 to 904 ms, against 578 to 678 in a run without any. A third run alternated floods and pauses:
-586 to 638 ms in its last flood, and 658 to 795 around its first pause. So the machine's noise was as large as any effect. An address that is already heavy waits behind its own traces: its estimate once took 2.6 s.
+586 to 638 ms in its last flood, and 658 to 748 in its first pause. So the machine's noise was as large as any effect. An address that is already heavy waits behind its own traces: its estimate once took 2.6 s.
