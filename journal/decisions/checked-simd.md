@@ -26,8 +26,8 @@ Write the left side as `sum(k_j P_j)`. The process holds a secret uniform `t_j` 
 | Step | Computed by |
 |---|---|
 | Ranges of `r` and `s`, low `s`, the parity of `R`, both points on the curve, all scalars | `ark-ff`, `ark-ec` |
-| `P'_j = P_j + t_j G` | `ark-ec`; `t_j G` by libsecp256k1 |
-| `X = sum(k_j P'_j)` | **The kernel**: Pippenger's method with one window in each lane |
+| `P'_j = P_j + t_j G` | The affine formula on `ark-ff`, [with one inversion for all](transaction-cost.md#signatures); `t_j G` by libsecp256k1 |
+| `X = sum(k_j P'_j)` | **The kernel**: Pippenger's method |
 | `Y = (sum(a z/s) + sum(k_j t_j)) G` | libsecp256k1 |
 | `X == Y` | `ark-ec` |
 
@@ -53,7 +53,7 @@ is an argument about accidental faults, not a proof. It also relies on these:
 - The kernel keeps no state and is safe Rust, so it cannot read `t` or change the libraries' data.
 - The `t_j` are reused between checks. They never leave the process, and with a right kernel no result depends on them. Their use is not constant-time, but knowing them helps only together with a faulty kernel.
 - A panic in the kernel is caught, and counts as a failed check. An endless loop in it would hang the node, and accept nothing.
-- Our own code around the libraries, about 100 lines in `hints.rs` and `blinded_check.rs`, is trusted, as the library check already was.
+- Our own code around the libraries, about 100 lines in `hints.rs`, `blinded_check.rs` and `residues.rs`, is trusted, as the library check already was.
 
 ## Review
 
