@@ -10,7 +10,43 @@ Machine B has 32 Zen 3 vCPUs without IFMA, and was idle. Machine A has 32 Zen 5 
 vary by a third. Whole runs vary by more than most changes gain. So variants ran **side by side**, as the three verifiers of one network, which have equal
 work. Three identical ones differed by 2%.
 
-RESULTS
+## Result
+
+**The target of 1.25 times the highest rate is missed. The CPU time fell by 8%, and no higher rate holds for 60 s.** `639ee01` and `1848bf9a` alternated on B, with the
+default build, `lanvale.toml` and new seeds. A run was stopped once the median of two intervals of 2 s had exceeded 1.1 s.
+
+| Version | Offered tx/s | Cross-rollup p99, ms | Cores |
+|---|---|---|---|
+| `639ee01`, unaudited | 87,000; 82,500 | Stopped after 18 s; 24 s | |
+| | 78,000 | 1,084 | 23.3 |
+| | 73,500 | 712 | 22.3 |
+| `1848bf9a` | 103,000; 97,500; 92,000; 86,000; 80,600 | Stopped after 6; 22; 26; 28; 28 s | |
+| | 75,000, audited without a violation | 1,221 | 20.4 |
+
+**Our mistake was to screen with runs of 18 s.** From 80,600 to 92,000 tx/s, the new version's p99 stays near 700, 750 and 900 ms for the first 30 s of load. Then it rises above 1.3 s within
+one interval, at 80,600 tx/s too, where cores are free. CAUSE
+
+µs for each transaction at 75,000 tx/s on B, from 3 s of `perf` by leaf symbol, one run each. The floor is an estimate for a CPU with IFMA. The second column includes the state on disk, an hour of old
+state, the archive and the new mempool, which together had added 5% before this work.
+
+| Component | `639ee01` | `1848bf9a` | Floor |
+|---|---|---|---|
+| Signatures, without Keccak of single messages | 104 | 80 | 14 |
+| Trie and hashes | 39 | 31 | 18 |
+| EVM, executor and decoding | 23 | 18 | 14 |
+| RPC, JSON and the pool | 10 | 14 | 2 |
+| Storage, outside the kernel | 8 | 9 | 8 |
+| Allocator, copies and page faults | 32 | 28 | 8 |
+| Sockets and files in the kernel | 20 | 20 | 4 |
+| Wake-ups and the async runtime | 29 | 30 | 5 |
+| Other, which has 7 of the trie's in the second column | 43 | 46 | 12 |
+| **Total** | **308** | **276** | **85** |
+
+By the runner's count, those runs took 22.0 and 20.2 cores. At 30,000 tx/s for 12 s the two took 11.4 and 10.7 cores, at a p99 of 579 and 588 ms.
+Verifiers fell by 16% and operators by 8%, and validators rose by 20%. An operator still spends 43 µs in the AVX2 kernel, against 49, so unrolling gained less on B than on A.
+
+`growing-state.toml --rate-scale 0.5` with 256 MiB and no page cache finalized all 15,000 tx/s twice, unaudited: for 72 s on B at a p99 of 613 ms, and for 120 s on A at 1,486 ms.
+The balance table keeps what a prefetch has read, but nothing else was built for it, and there was no control run.
 
 ## Signatures
 
