@@ -24,14 +24,15 @@ default build, `lanvale.toml` and new seeds. A run was stopped once the median o
 | | 75,000, audited without a violation | 1,221 | 20.4 |
 
 **Our mistake was to screen with runs of 18 s.** From 80,600 to 92,000 tx/s, the new version's p99 stays near 700, 750 and 900 ms for the first 30 s of load. Then it rises above 1.3 s within
-one interval, at 80,600 tx/s too, where cores are free. CAUSE
+one interval, at 80,600 tx/s too, where cores are free. The cause is unknown. Four runs failed after about 3 million transactions, and 32 to 38 s after the load began. Suspects are the kernel's write-back of 30 s old
+pages, which would delay every sync, a merge or sweep of the nodes' files, and the workload's new senders at 30 s. Record the disk's latency in such a run before saving more CPU.
 
 µs for each transaction at 75,000 tx/s on B, from 3 s of `perf` by leaf symbol, one run each. The floor is an estimate for a CPU with IFMA. The second column includes the state on disk, an hour of old
-state, the archive and the new mempool, which together had added 5% before this work.
+state and the new mempool, which had added 5% before this work. It also includes the archive, and the larger admission jobs of the work on wallets.
 
 | Component | `639ee01` | `1848bf9a` | Floor |
 |---|---|---|---|
-| Signatures, without Keccak of single messages | 104 | 80 | 14 |
+| Signatures | 104 | 80 | 14 |
 | Trie and hashes | 39 | 31 | 18 |
 | EVM, executor and decoding | 23 | 18 | 14 |
 | RPC, JSON and the pool | 10 | 14 | 2 |
@@ -162,5 +163,5 @@ Writing old values read each one in key order, which is a cache miss each. That 
 | Idea | Reason |
 |---|---|
 | Profile-guided optimization | A prototype gained 4 to 5%. It needs a profile run that the README's build does not do, or a stored profile that goes stale |
-| State reads and receipt hashing on other threads | It saves no CPU, and all CPU binds before one rollup's thread |
+| State reads and receipt hashing on other threads | It saves no CPU, and adds wake-ups, for which a full machine waits |
 | A longer checkpoint interval | A prototype gained 7% of a verifier at 10 s. It lengthens restarts, and holds five times as many changes in memory |
