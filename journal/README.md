@@ -159,6 +159,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
 - [The time budget with the state on disk](decisions/time-budget-state-on-disk.md)
 - [Tracing, overrides and local EVMs](decisions/tracing.md)
+- [The CPU cost of a transaction](decisions/transaction-cost.md)
 - [What a sender is told: no refusal after admission, and `dropped`](decisions/transaction-outcomes.md)
 - [The transaction pool and resubmission](decisions/transaction-pool.md)
 - [Transport between nodes](decisions/transport.md)
