@@ -24,8 +24,16 @@ default build, `lanvale.toml` and new seeds. A run was stopped once the median o
 | | 75,000, audited without a violation | 1,221 | 20.4 |
 
 **Our mistake was to screen with runs of 18 s.** From 80,600 to 92,000 tx/s, the new version's p99 stays near 700, 750 and 900 ms for the first 30 s of load. Then it rises above 1.3 s within
-one interval, at 80,600 tx/s too, where cores are free. The cause is unknown. Four runs failed after about 3 million transactions, and 32 to 38 s after the load began. Suspects are the kernel's write-back of 30 s old
-pages, which would delay every sync, a merge or sweep of the nodes' files, and the workload's new senders at 30 s. Record the disk's latency in such a run before saving more CPU.
+one interval, at 80,600 tx/s too, where cores are free. Four runs failed 32 to 38 s after the load began.
+
+One more pair of runs points at the disk, which all 16 nodes and the runner share. Both had 81,000 tx/s for 40 s and the same seed, on B, without LTO or an audit:
+
+| The nodes' directories | Cross-rollup p99, ms | Written | Idle vCPUs |
+|---|---|---|---|
+| On the disk | 1,277, from one spike about 30 s after the load began | 130 to 640 MB/s, or about 4 kB for each transaction | 5 to 10 |
+| In memory, which is no valid result | 660, with no spike | Nothing | 6 to 11 |
+
+Which write delays the syncs is unknown. Suspects are the kernel's write-back of 30 s old pages, and a merge or sweep of the nodes' files. Count the bytes of each directory before saving more CPU.
 
 µs for each transaction at 75,000 tx/s on B, from 3 s of `perf` by leaf symbol, one run each. The floor is an estimate for a CPU with IFMA. The second column includes the state on disk, an hour of old
 state and the new mempool, which had added 5% before this work. It also includes the archive, and the larger admission jobs of the work on wallets.
