@@ -234,6 +234,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [KNOWN-18: anyone can claim a relayer's index](bugs/KNOWN-18-relayer-index.md)
 - [KNOWN-18: a faulty validator gets its successor skipped](bugs/KNOWN-18-skipped-successor.md)
 - [KNOWN-19: a state outside the page cache falls behind](bugs/KNOWN-19-cold-state.md)
+- [Near the highest rate, nodes fall behind after 30 s](bugs/LATE-OVERLOAD-shared-disk.md)
 - [LOSS-1: rebuilt storage nodes lost a certified batch that was not ordered yet](bugs/LOSS-1-unordered-batches.md)
 - [LOSS-2: validators pruned the inputs of an added rollup](bugs/LOSS-2-added-rollup-blocks.md)
 - [LOSS-3: rebuilds lost the log's certificates](bugs/LOSS-3-missing-certificates.md)
