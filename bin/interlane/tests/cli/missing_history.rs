@@ -14,6 +14,7 @@ use serde_json::{Value, json};
 use crate::support::{PROGRAM, TestDevnet};
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+const RETENTION_MS: u64 = 1_000;
 
 /// Repeats the request while the node is not ready.
 pub async fn call_method(url: &str, method: &str, parameters: Value) -> Result<Value, ClientError> {
@@ -27,8 +28,19 @@ pub async fn call_method(url: &str, method: &str, parameters: Value) -> Result<V
     }
 }
 
+/// Waits until the blocks so far have left the retention. A rebuilt node would copy newer ones after it is ready.
+async fn wait_for_block_expiry(url: &str) {
+    let (rpc, start) = (HttpClient::builder().build(url).unwrap(), std::time::Instant::now());
+    let expiry_ms = rpc.get_node_status().await.unwrap().base.head_timestamp_ms + 2 * RETENTION_MS;
+    while rpc.get_node_status().await.unwrap().base.finalized_timestamp_ms < expiry_ms {
+        assert!(start.elapsed() < TIMEOUT, "the finalized time has not reached {expiry_ms} ms");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
+}
+
 /// Wipes a verifier until it has no block of the first two rollups, and returns its URL for each.
 async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
+    wait_for_block_expiry(&devnet.devnet.network_file.rollups[0].rpc_urls[0]).await;
     let process = devnet.devnet.processes.iter_mut().find(|process| process.node.role == Role::Verifier).unwrap();
     for _ in 0..30 {
         process.kill().await;
@@ -51,7 +63,7 @@ async fn restore_verifier(devnet: &mut TestDevnet) -> [String; 2] {
 async fn start_devnet() -> TestDevnet {
     let mut spec = LocalSpec::default();
     // A node with a retention neither copies nor replays the blocks from before it. Its peers prune only full segments.
-    spec.settings.rollup.retention_ms = Some(1_000);
+    spec.settings.rollup.retention_ms = Some(RETENTION_MS);
     (spec.settings.rollup.max_replay_ms, spec.settings.rollup.checkpoint_interval_ms) = (Some(0), Some(100));
     TestDevnet::start_with_spec(spec).await
 }
