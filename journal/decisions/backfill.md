@@ -65,6 +65,29 @@ tests passed: a validator's "not found" for pruned inputs counted as a temporary
 
 ## Costs
 
-- Below the floor, history survives only on nodes with a longer retention and in the archive. A rolling rebuild keeps it only if the operator waits for `interlane_rollup_backfill_pending`.
+- Below the floor, history survives only on nodes with a longer retention and in the archive. Such a node is unready during its copy: see below.
 - With one of three verifiers down, a rebuilt verifier cannot get a threshold's confirmation, and replays its retention although its copy is complete. That costs only CPU.
 - The inputs that a chain pins below the floor have no commitments between them, so a replay holds their blocks in memory together. That is up to one snapshot interval of blocks, and only after all of a rollup's nodes were down for longer than the retention.
+
+## A mistake: readiness never waited
+
+The first version told operators to watch a metric before they rebuilt the next node, and its tests waited for that metric too. With `/ready` alone, as 639ee01 had documented, a rolling rebuild of nodes that keep more
+than the network's retention could destroy the last copy. Comparing each deleted test with its successor showed that.
+
+| Option | Verdict |
+|---|---|
+| Every rebuilt node waits for its copy | A week takes 18 hours, although above the floor nothing is at risk |
+| Wait until `is_backfill_pending` ends | Tried. The replay from the floor ends it while silent peers still have the older blocks, and the new test of that case failed |
+| Ask the validators what they have pruned | On an upgraded network the storage nodes may have pruned alone |
+| **Wait for the copy if the floor is within the node's retention, or if an upgraded network has no floor yet** | Chosen. The node serves requests meanwhile. It stops waiting once an attempt fails that began 15 s after the last copied block |
+
+## Successors of the deleted tests
+
+| Loss that a test of 639ee01 covered | Successor |
+|---|---|
+| Rebuilds in turn, waiting only for readiness; one lost answer; briefly silent verifiers | `history_below_the_floor_survives_rebuilds_in_turn_that_wait_only_for_readiness`, `history_of_an_earlier_release_survives_…`, `a_node_serves_but_is_unready_while_briefly_silent_peers_…`, and above the floor `the_retained_history_survives_rebuilds_in_turn_that_wait_for_no_backfill` |
+| The only storage node with an older snapshot is silent (LOSS-38) | `a_replay_waits_for_the_only_storage_node_with_its_snapshot`, and `…_with_older_snapshots` for the old format |
+| Only one storage node has the snapshots of former verifiers, and another lists its own (LOSS-40) | `a_replay_uses_the_snapshot_of_former_verifiers_that_only_one_storage_node_has`, and `a_replay_uses_the_snapshots_of_former_verifiers_and_none_…` for the old format |
+| A storage node withholds chunks | `a_storage_node_that_withholds_every_part_does_not_hold_up_a_replay`, within 8 s instead of 18, and the test of the same name as before for the old format. That one counts requests until the blocks are restored, because a node without a retention rightly asks again later |
+| A former verifier's snapshot is never deleted | `members_delete_the_snapshot_of_former_verifiers` |
+| A node without retention keeps resolved messages although all rollup nodes are wiped | Above the floor, `nodes_without_retention_restore_the_history_above_the_floor`. Below it, the old snapshots held 16 MiB of them by chance of size; the archive now holds all |

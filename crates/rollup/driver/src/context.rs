@@ -6,7 +6,7 @@ use std::time::Duration;
 use interlane_follower::BaseClient;
 use interlane_history::StateHistory;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Height, NodeId, Parameters, Registry};
+use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Feature, Height, NodeId, Parameters, Registry};
 use interlane_rollup_state::{ChainStore, NodeStore};
 use interlane_runtime::Runtime;
 use interlane_wire::sequencer::SequencerUpdate;
@@ -84,6 +84,25 @@ impl NodeContext {
     /// Returns the finalized height above which ready validators and storage nodes hold everything.
     pub fn get_floor_height(&self) -> Height {
         self.base.get_finalized().header.get_floor_height()
+    }
+
+    /// Returns the finalized height below which the node's retention keeps nothing.
+    pub fn get_cutoff_height(&self) -> Height {
+        let retained_count = self.get_retention_ms().div_ceil(self.parameters.block_time_ms);
+        self.base.get_finalized().header.height.saturating_sub(retained_count)
+    }
+
+    /// Returns whether the network began before rules version 4 and has no floor yet. An earlier release may then have
+    /// pruned anything.
+    pub fn has_legacy_history(&self) -> bool {
+        !self.config.genesis.registry.rules.get_current_version().has(Feature::CertifiedHistory)
+            && self.get_floor_height() == 0
+    }
+
+    /// Returns whether validators, storage nodes or the archive have the inputs of all that the node's retention keeps.
+    pub fn can_replay_retained_history(&self) -> bool {
+        !self.has_legacy_history()
+            && (self.config.archive.is_some() || self.get_floor_height() <= self.get_cutoff_height())
     }
 
     /// Returns whether the node is a read replica.

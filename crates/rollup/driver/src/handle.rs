@@ -35,10 +35,13 @@ impl RollupHandle {
     }
 
     /// Checks that the node follows the base layer's head, and that every hosted chain is ready and executes
-    /// its inputs in time. A node that passes can replace a failed peer.
+    /// its inputs in time. A node that passes can replace a failed peer, also one that loses its disk.
     pub fn check_ready(&self) -> Result<(), NotReady> {
         self.0.context.base.check_feed()?;
-        self.list_chains().iter().try_for_each(|handle| handle.tracker().check_operational())
+        self.list_chains().iter().try_for_each(|handle| {
+            handle.tracker().check_operational()?;
+            handle.tracker().check_history_copy()
+        })
     }
 
     /// Returns the newest base block that the node has seen.

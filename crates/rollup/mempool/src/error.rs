@@ -19,6 +19,8 @@ pub enum NotReady {
     CatchingUp { chain: ChainId, expected: u64, actual: u64 },
     #[error("chain {chain} is behind its inputs: expected executed block {expected}, actual {actual}")]
     ExecutionBehind { chain: ChainId, expected: u64, actual: u64 },
+    #[error("chain {chain} is copying history that only its other nodes may have: earliest block {earliest_number}")]
+    CopyingHistory { chain: ChainId, earliest_number: u64 },
     #[error("chain {chain} is halted: {reason}")]
     Halted { chain: ChainId, reason: String },
 }

@@ -24,6 +24,8 @@ pub(crate) struct ChainTracker {
     store: Arc<ChainStore>,
     progress: RwLock<Progress>,
     history: OnceLock<ChainHistory>,
+    /// The history's import count, once [`Self::check_history_copy`] no longer waits for that import's backfill.
+    copied_import_count: Mutex<Option<u64>>,
     /// Dropped when the node gives up the chain. Other tasks can keep the tracker itself for long.
     finalized_sender: Mutex<Option<watch::Sender<u64>>>,
     finalized_number: watch::Receiver<u64>,
@@ -42,6 +44,7 @@ impl ChainTracker {
             index,
             store: Arc::new(store),
             history: OnceLock::new(),
+            copied_import_count: Mutex::default(),
             finalized_sender: Mutex::new(Some(sender)),
             finalized_number,
             progress_changed: Notify::new(),
@@ -170,6 +173,24 @@ impl ChainTracker {
     pub fn check_operational(&self) -> Result<(), NotReady> {
         self.check_ready()?;
         self.progress.read().check_execution_lag(self.id, self.node.runtime.now())
+    }
+
+    /// Checks that the node has copied what its peers supply and no replay can restore. Until then, rebuilding the next
+    /// node could destroy the last copy.
+    pub fn check_history_copy(&self) -> Result<(), NotReady> {
+        let history = self.get_history()?;
+        let import_count = history.get_import_count();
+        // A replay ends the backfill, while the copy continues.
+        let has_gap = import_count > 0 || history.is_backfill_pending();
+        let is_copying = has_gap && *self.copied_import_count.lock() != Some(import_count);
+        if is_copying && !self.node.can_replay_retained_history() {
+            return Err(NotReady::CopyingHistory { chain: self.id, earliest_number: history.get_earliest_number() });
+        }
+        Ok(())
+    }
+
+    pub(super) fn record_history_copy(&self, import_count: u64) {
+        *self.copied_import_count.lock() = Some(import_count);
     }
 
     pub fn get_history(&self) -> Result<&ChainHistory, NotReady> {

@@ -8,6 +8,7 @@ use interlane_execution::{Receipt, UnsignedTransaction};
 use interlane_history::{EncodedBlock, FinalizedHeader};
 use interlane_network::Direction;
 use interlane_primitives::{Hash, RulesSchedule, RulesVersion, codec};
+use interlane_rollup::NotReady;
 use interlane_wire::rollup::{GetBlockSummaries, GetHistoryStatus, GetOlderBlocks, GetOlderEntries, HistoryStatus};
 use interlane_wire::storage::GetBatches;
 
@@ -118,8 +119,8 @@ fn a_node_is_ready_while_its_peers_are_silent_and_copies_once_one_answers() {
     });
 }
 
-#[test]
-fn a_node_without_retention_copies_what_is_below_the_floor() {
+/// Runs `test` with the blocks of rollup nodes that keep everything, once validators and storage nodes have pruned them.
+fn run_with_history_below_floor(test: impl AsyncFnOnce(Cluster, Vec<(FinalizedHeader, Vec<Receipt>)>)) {
     let configure = |config: &mut interlane_rollup::Config| config.retention = Some(Duration::from_secs(2));
     run_configured_cluster(configure, async |mut cluster| {
         // Only the validators and storage nodes keep their retention.
@@ -131,9 +132,73 @@ fn a_node_without_retention_copies_what_is_below_the_floor() {
         let expected = resolve_messages(&mut cluster).await;
         cluster.wait_for_floor().await;
         cluster.sleep_ms(10_000).await;
-        rebuild_and_backfill(&mut cluster, OPERATOR).await;
-        assert_provable_messages(&cluster, OPERATOR).await;
-        assert!(read_all_blocks(&cluster, OPERATOR) == expected);
+        test(cluster, expected).await;
+    });
+}
+
+async fn assert_restored_history(cluster: &Cluster, host: &str, expected: &[(FinalizedHeader, Vec<Receipt>)]) {
+    assert!(cluster.get_history(host).get_import_count() > 0, "{host} has loaded no snapshot");
+    assert_provable_messages(cluster, host).await;
+    assert!(read_all_blocks(cluster, host) == expected, "{host} has other blocks");
+}
+
+#[test]
+fn history_below_the_floor_survives_rebuilds_in_turn_that_wait_only_for_readiness() {
+    run_with_history_below_floor(async |mut cluster, expected| {
+        for host in ROLLUP_HOSTS {
+            cluster.rebuild_hosts(&[host]).await;
+            assert_restored_history(&cluster, host, &expected).await;
+        }
+    });
+}
+
+#[test]
+fn history_of_an_earlier_release_survives_rebuilds_in_turn_that_wait_only_for_readiness() {
+    run_configured_cluster(prefer_snapshots_under_version_3, async |mut cluster| {
+        let expected = resolve_messages_without_replay(&mut cluster).await;
+        for host in ROLLUP_HOSTS {
+            cluster.rebuild_hosts(&[host]).await;
+            assert_restored_history(&cluster, host, &expected).await;
+        }
+    });
+}
+
+/// Makes the verifiers answer no request for blocks during `duration`.
+fn withhold_blocks(cluster: &Cluster, duration: Duration) {
+    let runtime = cluster.simulation.runtime();
+    let end_time = runtime.now() + duration;
+    for host in VERIFIERS {
+        let runtime = runtime.clone();
+        cluster.networks[host].intercept_responses::<GetOlderBlocks>(Direction::Outgoing, move |_, page| {
+            (runtime.now() > end_time).then_some(page)
+        });
+    }
+}
+
+#[test]
+fn a_node_serves_but_is_unready_while_briefly_silent_peers_have_history_below_the_floor() {
+    run_with_history_below_floor(async |mut cluster, expected| {
+        withhold_blocks(&cluster, Duration::from_secs(10));
+        cluster.simulation.wipe_disk(OPERATOR);
+        cluster.start_host(OPERATOR).await;
+        cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+        cluster.sleep_ms(2_000).await;
+        let readiness = cluster.nodes[OPERATOR].check_ready();
+        assert!(matches!(readiness, Err(NotReady::CopyingHistory { .. })), "{readiness:?}");
+        cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
+        assert_restored_history(&cluster, OPERATOR, &expected).await;
+    });
+}
+
+#[test]
+fn peers_that_stay_silent_do_not_keep_a_node_unready_and_are_asked_again() {
+    run_with_history_below_floor(async |mut cluster, expected| {
+        withhold_blocks(&cluster, TIMEOUT);
+        cluster.rebuild_hosts(&[OPERATOR]).await;
+        let history = cluster.get_history(OPERATOR);
+        assert!(history.get_earliest_number() > 1);
+        cluster.simulation.wait_until(2 * TIMEOUT, || history.get_earliest_number() == 1).await;
+        assert_restored_history(&cluster, OPERATOR, &expected).await;
     });
 }
 

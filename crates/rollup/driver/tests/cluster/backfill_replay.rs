@@ -10,7 +10,8 @@ use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
-use interlane_primitives::{Address, GATEWAY_ADDRESS, RegistryChange, RegistryOperation};
+use interlane_primitives::{Address, GATEWAY_ADDRESS};
+use interlane_wire::Refusal;
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
 use interlane_wire::snapshot::GetSnapshotPart;
@@ -20,7 +21,6 @@ use crate::backfill_copy::{
     assert_provable_messages, get_first_index, prefer_snapshots, read_all_blocks, resolve_messages,
 };
 use crate::harness::*;
-use crate::outbox::post_change;
 use crate::traffic::count_requests;
 
 const RETENTION_MS: u64 = 30_000;
@@ -160,24 +160,74 @@ fn the_retained_history_survives_a_rebuild_of_every_storage_node_and_then_of_eve
     });
 }
 
+/// Makes all storage nodes except `holders` deny their snapshots of [`SOURCE`] up to block `number`.
+fn hide_older_snapshots(cluster: &Cluster, holders: &[&str], number: u64) {
+    for host in VALIDATORS.into_iter().filter(|host| !holders.contains(host)) {
+        cluster.networks[host].divert_calls(move |_, request: GetSnapshotPart| {
+            let is_hidden = request.chain == SOURCE && request.block_number <= number;
+            is_hidden.then(|| std::future::ready(Err(Refusal::NotFound("the snapshot".into()))))
+        });
+    }
+}
+
+/// Makes `host` answer no request for a part of a snapshot of [`SOURCE`] up to block `number`, while the result is true.
+fn withhold_older_snapshots(cluster: &Cluster, host: &str, number: u64) -> Arc<AtomicBool> {
+    let is_silent = Arc::new(AtomicBool::new(true));
+    let is_withheld = is_silent.clone();
+    cluster.networks[host].intercept_requests::<GetSnapshotPart>(Direction::Incoming, move |_, request| {
+        let is_older = request.chain == SOURCE && request.block_number <= number;
+        (!is_older || !is_withheld.load(Ordering::Relaxed)).then_some(request)
+    });
+    is_silent
+}
+
 #[test]
-fn a_replay_needs_none_of_the_verifiers_whose_states_were_certified() {
+fn a_replay_waits_for_the_only_storage_node_with_its_snapshot() {
+    run_configured_cluster(prefer_snapshots_with_short_retention, async |mut cluster| {
+        let number = produce_retained_block(&mut cluster).await;
+        hide_older_snapshots(&cluster, &VALIDATORS[..1], number);
+        let is_silent = withhold_older_snapshots(&cluster, VALIDATORS[0], number);
+        cluster.rebuild_hosts(&ROLLUP_HOSTS).await;
+        cluster.sleep_ms(8_000).await;
+        let history = cluster.get_history(OPERATOR);
+        assert!(history.get_earliest_number() > number, "expected no replay yet");
+        is_silent.store(false, Ordering::Relaxed);
+        cluster.simulation.wait_until(TIMEOUT, || history.get_earliest_number() <= number).await;
+    });
+}
+
+/// Replaces all verifiers by the operator, which it then rebuilds. `prepare` runs before that rebuild, with the number of a block
+/// that the operator must restore within 8 s.
+fn assert_replay_without_former_verifiers(prepare: impl FnOnce(&Cluster, u64)) {
     let configure = |config: &mut interlane_rollup::Config| {
         prefer_snapshots_with_short_retention(config);
         Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
     };
     run_configured_cluster(configure, async |mut cluster| {
         let number = produce_retained_block(&mut cluster).await;
-        let verifiers = vec![cluster.get_node_id(OPERATOR)];
-        let operations = vec![RegistryOperation::SetVerifiers { chain: SOURCE, verifiers, threshold: 1 }];
-        post_change(&cluster, RegistryChange { sequence: 0, operations });
-        cluster.sleep_ms(5_000).await;
-        VERIFIERS.iter().for_each(|host| cluster.simulation.kill_process(host));
+        cluster.replace_verifiers_by_operator().await;
+        prepare(&cluster, number);
         cluster.rebuild_hosts(&[OPERATOR]).await;
         cluster.sleep_ms(8_000).await;
         let history = cluster.get_history(OPERATOR);
         assert!(history.get_import_count() == 1 && history.get_earliest_number() <= number);
     });
+}
+
+#[test]
+fn a_replay_uses_the_snapshot_of_former_verifiers_that_only_one_storage_node_has() {
+    assert_replay_without_former_verifiers(|cluster, number| hide_older_snapshots(cluster, &VALIDATORS[..1], number));
+}
+
+#[test]
+fn a_storage_node_that_withholds_every_part_does_not_hold_up_a_replay() {
+    // Sources are tried in random order.
+    for faulty_host in &VALIDATORS[1..] {
+        assert_replay_without_former_verifiers(|cluster, number| {
+            hide_older_snapshots(cluster, &[VALIDATORS[0], faulty_host], number);
+            withhold_older_snapshots(cluster, faulty_host, number);
+        });
+    }
 }
 
 #[test]

@@ -2,13 +2,17 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use interlane_execution::read_release_count;
-use interlane_primitives::{Bytes, Hash, NodeKey, RulesSchedule, RulesVersion, Signed, codec};
+use interlane_history::ChainHistory;
+use interlane_network::Direction;
+use interlane_primitives::{Batch, Bytes, Hash, NodeKey, RulesSchedule, RulesVersion, Signed, codec};
 use interlane_rollup::HeaderAge;
-use interlane_wire::storage::{GetStoredSnapshotChunk, ListStoredSnapshots, SnapshotDescriptor};
+use interlane_wire::storage::{
+    GetBatches, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots, SnapshotDescriptor, UploadBatches,
+};
 use parking_lot::Mutex;
 
 use crate::harness::*;
@@ -71,13 +75,14 @@ impl StoredSnapshots {
     }
 }
 
+fn configure_earlier_rules(config: &mut interlane_rollup::Config) {
+    config.max_replay_duration = Duration::ZERO;
+    Arc::make_mut(&mut config.genesis).registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V3);
+}
+
 /// Runs `test` with a complete snapshot and one that omits the only message, which is undelivered. All rollup nodes are down.
 fn run_without_rollup_nodes(test: impl AsyncFnOnce(Cluster, Arc<StoredSnapshots>, [(u64, Bytes); 2])) {
-    let configure = |config: &mut interlane_rollup::Config| {
-        config.max_replay_duration = Duration::ZERO;
-        Arc::make_mut(&mut config.genesis).registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V3);
-    };
-    run_configured_cluster(configure, async |mut cluster| {
+    run_configured_cluster(configure_earlier_rules, async |mut cluster| {
         cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
         cluster.sleep_ms(2_000).await;
@@ -150,4 +155,122 @@ fn neither_an_oversized_snapshot_nor_a_storage_nodes_own_is_downloaded() {
             assert_eq!(stored.download_count.load(Relaxed), 0);
         });
     }
+}
+
+/// Runs `test` with an older snapshot from each verifier, and the number of a later block. The batches before that snapshot are
+/// pruned, and a newest snapshot is stored, from which a rebuilt node starts.
+fn run_with_older_snapshots(
+    test: impl AsyncFnOnce(Cluster, Arc<StoredSnapshots>, Vec<Signed<SnapshotDescriptor>>, u64),
+) {
+    let configure = |config: &mut interlane_rollup::Config| {
+        configure_earlier_rules(config);
+        Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        let (stored, pruned_batches) = (Arc::<StoredSnapshots>::default(), Arc::new(Mutex::new(Vec::new())));
+        let (uploads, is_pruning) = (pruned_batches.clone(), Arc::new(AtomicBool::new(true)));
+        let is_recording = is_pruning.clone();
+        cluster.networks[VALIDATORS[0]].intercept_requests::<UploadBatches>(Direction::Incoming, move |_, request| {
+            uploads.lock().extend(request.batches.iter().cloned().filter(|_| is_recording.load(Relaxed)));
+            Some(request)
+        });
+        let store_snapshots = async |cluster: &mut Cluster| {
+            cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 10).await;
+            cluster.sleep_ms(2_000).await;
+            let snapshot = encode_snapshot(cluster, 0).await;
+            cluster.keys.verifiers.iter().for_each(|key| stored.add_snapshot(cluster, key, &snapshot, 1));
+            is_pruning.store(false, Relaxed);
+            snapshot.0
+        };
+        let older_number = store_snapshots(&mut cluster).await;
+        let older = std::mem::take(&mut *stored.descriptors.lock());
+        store_snapshots(&mut cluster).await;
+        stored.serve_from(&cluster, &VALIDATORS);
+        for host in VALIDATORS {
+            let pruned_batches = pruned_batches.clone();
+            cluster.networks[host].intercept_responses::<GetBatches>(Direction::Outgoing, move |_, batches| {
+                let is_retained = |batch: &Batch| !pruned_batches.lock().contains(batch);
+                Some(batches.into_iter().map(|batch| batch.filter(is_retained)).collect())
+            });
+        }
+        test(cluster, stored, older, older_number + 1).await;
+    });
+}
+
+fn list_older_snapshots(cluster: &Cluster, host: &str, descriptors: Vec<Signed<SnapshotDescriptor>>) {
+    cluster.networks[host].divert_calls(move |_, ListOlderSnapshots(chain)| {
+        (chain == SOURCE).then(|| std::future::ready(Ok(descriptors.clone())))
+    });
+}
+
+/// Starts the operator with an empty disk while all other rollup nodes are down, and returns its history once it serves requests.
+async fn rebuild_only_node(cluster: &mut Cluster) -> ChainHistory {
+    ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
+    cluster.start_host(OPERATOR).await;
+    cluster.assert_first_balance(OPERATOR, 0).await;
+    cluster.get_history(OPERATOR)
+}
+
+#[test]
+fn a_replay_waits_for_the_only_storage_node_with_older_snapshots() {
+    run_with_older_snapshots(async |mut cluster, _, older, number| {
+        let (network, is_running) = (&cluster.networks[VALIDATORS[0]], Arc::new(AtomicBool::new(false)));
+        let should_answer = is_running.clone();
+        network.intercept_requests::<ListOlderSnapshots>(Direction::Incoming, move |_, request| {
+            should_answer.load(Relaxed).then_some(request)
+        });
+        list_older_snapshots(&cluster, VALIDATORS[0], older);
+        let history = rebuild_only_node(&mut cluster).await;
+        cluster.sleep_ms(20_000).await;
+        assert!(history.get_earliest_number() > number, "expected no replay yet");
+        is_running.store(true, Relaxed);
+        cluster.simulation.wait_until(TIMEOUT, || history.get_earliest_number() <= number).await;
+    });
+}
+
+/// Lets only the first storage node list the older snapshots, whose signers are then replaced. The last one lists what `forge`
+/// makes of them, and withholds those chunks. Checks that the operator restores its blocks within `timeout`, and returns the
+/// number of requests for a withheld chunk.
+fn count_withheld_requests(
+    timeout: Duration,
+    forge: impl FnOnce(&Cluster, &SnapshotDescriptor) -> Vec<Signed<SnapshotDescriptor>>,
+) -> usize {
+    let request_count = Arc::new(AtomicUsize::new(0));
+    run_with_older_snapshots(async |mut cluster, _, older, number| {
+        cluster.replace_verifiers_by_operator().await;
+        let template = SnapshotDescriptor { chunk_hashes: vec![Hash::ZERO], ..older[0].value.clone() };
+        list_older_snapshots(&cluster, VALIDATORS[3], forge(&cluster, &template));
+        list_older_snapshots(&cluster, VALIDATORS[0], older);
+        let (network, counter) = (&cluster.networks[VALIDATORS[3]], request_count.clone());
+        network.intercept_requests::<GetStoredSnapshotChunk>(Direction::Incoming, move |_, request| {
+            counter.fetch_add(usize::from(request.hash == Hash::ZERO), Relaxed);
+            (request.hash != Hash::ZERO).then_some(request)
+        });
+        let history = rebuild_only_node(&mut cluster).await;
+        cluster.simulation.wait_until(timeout, || history.get_earliest_number() == number).await;
+    });
+    request_count.load(Relaxed)
+}
+
+#[test]
+fn a_replay_uses_the_snapshots_of_former_verifiers_and_none_that_a_storage_node_lists_under_its_own_key() {
+    let request_count = count_withheld_requests(Duration::from_secs(8), |cluster, template| {
+        let descriptor = SnapshotDescriptor { block_number: template.block_number - 1, ..template.clone() };
+        vec![cluster.keys.validators[3].sign(cluster.keys.id(), descriptor)]
+    });
+    assert_eq!(request_count, 0);
+}
+
+#[test]
+fn a_storage_node_that_withholds_the_chunks_of_many_snapshots_delays_a_replay_by_one_timeout() {
+    let request_count = count_withheld_requests(Duration::from_secs(18), |cluster, template| {
+        // All are tried before those of the correct member.
+        let create_descriptor = |base_height| {
+            let descriptor =
+                SnapshotDescriptor { base_height, block_number: template.block_number - 1, ..template.clone() };
+            cluster.keys.verifiers[2].sign(cluster.keys.id(), descriptor)
+        };
+        (1..=50).map(create_descriptor).collect()
+    });
+    assert_eq!(request_count, 1);
 }

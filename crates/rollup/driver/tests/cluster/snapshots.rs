@@ -10,10 +10,11 @@ use interlane_execution::UnsignedTransaction;
 use interlane_execution::abi::IGateway;
 use interlane_follower::BaseClient;
 use interlane_network::{Direction, Network};
-use interlane_primitives::{Address, ChainIndex, GATEWAY_ADDRESS, SnapshotId};
+use interlane_primitives::{Address, ChainIndex, GATEWAY_ADDRESS, RegistryChange, RegistryOperation, SnapshotId};
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestSelector, SnapshotPart};
 
 use crate::harness::*;
+use crate::outbox::post_change;
 
 /// Initialization code that sets the slots 1 to 512 to their own numbers.
 const FILL_STORAGE: [u8; 16] = hex!("610200 5b 808055 60019003 80 600357 00");
@@ -32,6 +33,15 @@ impl Cluster {
             }
         }
         panic!("block {number} got no certificate within {TIMEOUT:?}");
+    }
+
+    /// Makes the operator the only verifier of [`SOURCE`], and stops the others. The change delay must be at most 20 blocks.
+    pub async fn replace_verifiers_by_operator(&self) {
+        let verifiers = vec![self.get_node_id(OPERATOR)];
+        let operations = vec![RegistryOperation::SetVerifiers { chain: SOURCE, verifiers, threshold: 1 }];
+        post_change(self, RegistryChange { sequence: 0, operations });
+        self.sleep_ms(5_000).await;
+        VERIFIERS.iter().for_each(|host| self.simulation.kill_process(host));
     }
 
     /// Each adds 512 keys to [`SOURCE`].
@@ -191,16 +201,42 @@ fn rebuild_during_a_return(wiped_hosts: &'static [&'static str]) {
     );
 }
 
+/// Returns the sorted suffixes of the files in which `host` stores its snapshots of [`SOURCE`].
+fn list_files(cluster: &Cluster, host: &str) -> Vec<String> {
+    let prefix = format!("data/certified-snapshots/{SOURCE}/");
+    let paths = cluster.simulation.list_files(host).into_iter().filter(|path| path.starts_with(&prefix));
+    let mut suffixes = Vec::from_iter(paths.map(|path| path.rsplit('.').next().unwrap().to_string()));
+    suffixes.sort();
+    suffixes
+}
+
+#[test]
+fn members_delete_the_snapshot_of_former_verifiers() {
+    let configure = |config: &mut interlane_rollup::Config| {
+        Arc::make_mut(&mut config.genesis).parameters.verifier_change_delay = 20;
+    };
+    run_configured_cluster(configure, async |mut cluster| {
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
+        let former_id = cluster.wait_for_certificate(OPERATOR).await;
+        let request = GetManifest { chain: SOURCE, selector: ManifestSelector::Hash(former_id.manifest_hash) };
+        let count_holders = async |cluster: &Cluster| {
+            let calls = VALIDATORS.map(|host| cluster.client.call(cluster.get_node_id(host), &request, TIMEOUT));
+            futures::future::join_all(calls).await.iter().flatten().count()
+        };
+        cluster.replace_verifiers_by_operator().await;
+        assert_eq!(count_holders(&cluster).await, VALIDATORS.len());
+
+        cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
+        cluster.wait_for_certificate(OPERATOR).await;
+        cluster.sleep_ms(5_000).await;
+        assert_eq!(count_holders(&cluster).await, 0);
+        assert!(VALIDATORS.iter().all(|host| list_files(&cluster, host) == ["blob", "chunk", "snapshot"]));
+    });
+}
+
 #[test]
 fn each_member_keeps_one_copy_of_a_chain_and_a_rebuilt_one_copies_it() {
     run_cluster(async |mut cluster| {
-        let list_files = |cluster: &Cluster, host| {
-            let prefix = format!("data/certified-snapshots/{SOURCE}/");
-            let paths = cluster.simulation.list_files(host).into_iter().filter(|path| path.starts_with(&prefix));
-            let mut suffixes = Vec::from_iter(paths.map(|path| path.rsplit('.').next().unwrap().to_string()));
-            suffixes.sort();
-            suffixes
-        };
         for _ in 0..3 {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
             cluster.wait_for_certificate(OPERATOR).await;

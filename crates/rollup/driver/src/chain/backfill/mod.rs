@@ -1,7 +1,7 @@
 //! Restores, in the background, the blocks and outbox entries that a snapshot skipped and that the node's retention keeps.
 //!
 //! It copies them from the chain's other nodes (`blocks`, `entries`). If that may have left a gap, a `replay` from the floor
-//! fills it, which needs no other node of the chain. Readiness waits for neither.
+//! fills it, which needs no other node of the chain. Readiness waits only for a copy that no replay could replace.
 
 mod blocks;
 mod confirmation;
@@ -16,7 +16,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::{ChainIndex, Feature, NodeId, get_fault_tolerance};
+use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
 use interlane_wire::Method;
 use interlane_wire::rollup::{GetHistoryStatus, HistoryStatus};
 use tokio::sync::watch;
@@ -31,6 +31,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
 /// The pause between attempts to copy doubles from the first value to the second.
 const COPY_RETRY_DELAYS: (Duration, Duration) = (Duration::from_millis(500), Duration::from_secs(10));
+/// Readiness stops waiting for a copy that has gained no block for this long.
+const STALLED_COPY_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// What the attempts to copy have established.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +83,7 @@ impl Backfill {
         };
         tokio::select! {
             biased;
-            _ = join(self.copy_until_final(&sender), fill_gap) => {}
+            _ = join(self.copy_until_final(import_count, &sender), fill_gap) => {}
             () = self.wait_for_expiry() => self.finish_backfill(import_count).await,
         }
     }
@@ -89,11 +91,9 @@ impl Backfill {
     /// Returns once all that the history lacked at the call has left the retention.
     async fn wait_for_expiry(&self) {
         // A snapshot of an earlier release can omit unresolved messages. No floor is recorded before they are certified.
-        let has_old_genesis =
-            !self.node.config.genesis.registry.rules.get_current_version().has(Feature::CertifiedHistory);
         let (runtime, retention) = (&self.node.runtime, self.node.config.retention.unwrap_or(Duration::MAX));
         let started_at = runtime.now();
-        while runtime.now() - started_at < retention || (has_old_genesis && self.node.get_floor_height() == 0) {
+        while runtime.now() - started_at < retention || self.node.has_legacy_history() {
             runtime.sleep(retention.clamp(COPY_RETRY_DELAYS.0, COPY_RETRY_DELAYS.1)).await;
         }
     }
@@ -110,15 +110,22 @@ impl Backfill {
     }
 
     /// Copies until no peer can have more. One that is down may have the only copy of what no replay reaches.
-    async fn copy_until_final(&self, state: &watch::Sender<CopyState>) {
-        let mut retry_delay = COPY_RETRY_DELAYS.0;
+    async fn copy_until_final(&self, import_count: u64, state: &watch::Sender<CopyState>) {
+        let (mut retry_delay, mut progressed_at) = (COPY_RETRY_DELAYS.0, self.node.runtime.now());
         loop {
+            let (started_at, previous_earliest) = (self.node.runtime.now(), self.history.get_earliest_number());
             let (is_sufficient, is_final) = self.copy_from_peers().await.unwrap_or_else(|error| {
                 warn!(chain = %self.history.chain_id(), %error, "failed to copy older history");
                 (false, false)
             });
             let reached = if is_sufficient { CopyState::Sufficient } else { CopyState::Insufficient };
             state.send_modify(|state| *state = reached.max(*state));
+            if self.history.get_earliest_number() < previous_earliest {
+                (retry_delay, progressed_at) = (COPY_RETRY_DELAYS.0, self.node.runtime.now());
+            }
+            if is_sufficient || is_final || started_at > progressed_at + STALLED_COPY_TIMEOUT {
+                self.driver.chain.record_history_copy(import_count);
+            }
             if is_final {
                 return;
             }

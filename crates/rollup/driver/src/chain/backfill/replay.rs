@@ -93,8 +93,7 @@ impl Backfill {
     async fn replay_retained_history(&self) -> Result<(), BackfillError> {
         let (height, index) = (self.node.base.get_finalized().header.height, self.driver.chain.index());
         let (_, table) = self.node.base_client.fetch_history(height).await?;
-        let cutoff_height =
-            height.saturating_sub(self.node.get_retention_ms().div_ceil(self.node.parameters.block_time_ms));
+        let cutoff_height = self.node.get_cutoff_height();
         // An upstream replica passes on no stored snapshot.
         let (jobs, has_snapshots) = (self.driver.create_bulk_jobs(None), !self.node.network.has_upstream());
         if let Some(id) = table.get_snapshots(index).iter().rfind(|id| has_snapshots && id.base_height <= cutoff_height)
