@@ -25,7 +25,7 @@ pub(crate) struct Fetch {
 
 /// Which of one producer's queues this relayer relays. It only watches the others.
 #[derive(Default)]
-pub(crate) struct Duty {
+pub(crate) struct ShardAssignment {
     /// How many relayers come before this one.
     pub rank: u64,
     /// The head height at which any of the queues last met its deadline.
@@ -35,7 +35,7 @@ pub(crate) struct Duty {
     pub lateness: Lateness,
 }
 
-impl Duty {
+impl ShardAssignment {
     pub fn includes_queue(&self, queue: QueueId, head_height: Height) -> bool {
         self.rank == 0 || [None, Some(queue)].iter().any(|scope| self.end_heights.get(scope) > Some(&head_height))
     }
@@ -61,7 +61,7 @@ pub(crate) struct Chain {
     pub fetch_block_count: u64,
     /// The open queues that the chain produces.
     pub queues: BTreeMap<QueueId, OpenQueue>,
-    pub duty: Duty,
+    pub assignment: ShardAssignment,
     pub fetch: Option<Fetch>,
     /// The first queue of the previous fetch. The next one starts after it, so that no queue is starved.
     pub last_fetched: Option<QueueId>,
@@ -69,7 +69,7 @@ pub(crate) struct Chain {
 
 impl Chain {
     pub fn new(index: ChainIndex, rank: u64) -> Self {
-        Self { index, duty: Duty { rank, ..Duty::default() }, ..Self::default() }
+        Self { index, assignment: ShardAssignment { rank, ..ShardAssignment::default() }, ..Self::default() }
     }
 
     /// Orders the chain's nodes. Operators come before equally near verifiers, which spares those.

@@ -122,11 +122,11 @@ impl Transfers {
         }
     }
 
-    /// Returns whether `batcher` fails an empty submission, or answers it much later than one of `rivals`.
-    pub async fn is_batcher_slow(&self, batcher: NodeId, rivals: &[NodeId]) -> bool {
+    /// Returns whether `batcher` fails an empty submission, or answers it much later than one of `alternatives`.
+    pub async fn is_batcher_slow(&self, batcher: NodeId, alternatives: &[NodeId]) -> bool {
         let probe = |node| self.clone().submit_deliveries(Route::Batcher(node), Vec::new()).boxed();
         let wait_for_rival = async {
-            if rivals.is_empty() || select_ok(rivals.iter().copied().map(probe)).await.is_err() {
+            if alternatives.is_empty() || select_ok(alternatives.iter().copied().map(probe)).await.is_err() {
                 std::future::pending::<()>().await;
             }
             self.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE + self.round_trip).await;

@@ -36,7 +36,6 @@ pub(crate) struct CutBatch {
 
 pub(crate) struct Batcher {
     parameters: Parameters,
-    upload_before_finality: bool,
     transactions: BTreeMap<ChainId, TransactionQueue>,
     duplicates: DuplicateFilter,
     /// When the first transaction since the last cut arrived.
@@ -52,7 +51,6 @@ impl Batcher {
     pub fn new(parameters: Parameters, config: &Config) -> Self {
         Self {
             parameters,
-            upload_before_finality: config.upload_before_finality,
             transactions: BTreeMap::new(),
             duplicates: DuplicateFilter::default(),
             first_arrival: None,
@@ -126,8 +124,7 @@ impl Batcher {
         now_ms: u64,
         find_window: impl Fn(ChainId) -> Option<GasWindow>,
     ) -> Vec<CutBatch> {
-        let usable_height = if self.upload_before_finality { view.head() } else { view.finalized() }.header.height;
-        let is_usable = |header: BlockRef| header.height <= usable_height && view.get_chains_root(header).is_some();
+        let is_usable = |header: BlockRef| view.get_chains_root(header).is_some();
         let finalized = view.finalized().to_ref();
         self.awaited_headers.retain(|_, header| *header > finalized && view.get_chains_root(*header).is_some());
         let mut batches = BTreeMap::new();

@@ -15,8 +15,9 @@ pub struct Config {
     pub silence_timeout_ms: u64,
     /// The sequencer votes against a leader that leaves a batch unordered for this long, and at least four blocks.
     pub censorship_timeout_ms: u64,
-    /// Whether a delivery is uploaded while its header waits for finality. See `journal/decisions/relay-path.md`.
-    pub upload_before_finality: bool,
+    /// Ignored. The node configurations that earlier releases generated have this key.
+    #[serde(skip_serializing)]
+    pub upload_before_finality: Option<bool>,
     /// Total size of the deliveries that wait for a batch.
     pub delivery_pool_bytes: usize,
 }
@@ -28,7 +29,7 @@ impl Default for Config {
             slot_interval_ms: 12,
             silence_timeout_ms: 150,
             censorship_timeout_ms: 300,
-            upload_before_finality: true,
+            upload_before_finality: None,
             delivery_pool_bytes: 128 << 20,
         }
     }

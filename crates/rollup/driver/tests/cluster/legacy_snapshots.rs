@@ -171,7 +171,7 @@ fn run_with_older_snapshots(
         let (uploads, is_pruning) = (pruned_batches.clone(), Arc::new(AtomicBool::new(true)));
         let is_recording = is_pruning.clone();
         cluster.networks[VALIDATORS[0]].intercept_requests::<UploadBatches>(Direction::Incoming, move |_, request| {
-            uploads.lock().extend(request.batches.iter().cloned().filter(|_| is_recording.load(Relaxed)));
+            uploads.lock().extend(request.batches.iter().filter(|_| is_recording.load(Relaxed)).cloned());
             Some(request)
         });
         let store_snapshots = async |cluster: &mut Cluster| {
