@@ -76,7 +76,7 @@ export class AdmissionCheck {
 
   private checkSend(hash: Hex, send: Exchange, isExecuted: boolean) {
     const { method, result, error } = send;
-    if (!error && (method === "eth_sendRawTransaction" ? result : result.transactionHash) !== hash)
+    if (!error && (method === "eth_sendRawTransactionSync" ? result.transactionHash : result) !== hash)
       this.report("admission", `the answer does not name transaction ${hash}`, send);
     if (!error || isPossibleAdmission(send) || !isExecuted) return;
     if (error.code === ERROR_CODES.nonceTooLow)

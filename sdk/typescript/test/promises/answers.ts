@@ -13,7 +13,7 @@ import {
   type Model,
   type Report,
 } from "./model.js";
-import { ERROR_CODES, GATEWAY, isSend, type Exchange } from "./record.js";
+import { ERROR_CODES, GATEWAY, isSend, LIST_METHOD, type Exchange } from "./record.js";
 
 const DELIVERY_METHODS = ["interlane_getDeliveryProof", "interlane_submitDelivery", "interlane_forceDelivery"];
 const SUBSCRIPTION_METHODS = ["interlane_subscribeOutcomes", "eth_subscribe"];
@@ -99,6 +99,10 @@ export class AnswerCheck {
         return this.checkStatus(result[0], this.findSentMessage(`hash/${params[0]}`));
       case "interlane_getMessagesByWallet":
         return this.checkWalletPage(params[0], result);
+      case "interlane_waitForOutcome":
+        return this.checkOutcome(result, receipt, this.model.sentMessages.get(params[0]));
+      case "debug_traceTransaction":
+        return this.checkTrace(result, receipt);
       case "interlane_subscribeOutcomes":
         return result.forEach((item: any, index: number) => this.checkOutcomes(item, params[0].fromBlock + index));
     }
@@ -128,6 +132,25 @@ export class AnswerCheck {
         `${subject} of block ${Number(blockNumber)} is missing, although block ${this.minimumNumber} is final`,
       );
     }
+  }
+
+  private checkOutcome({ isFinal, messages }: any, receipt: any, message?: Message) {
+    if (!isFinal) return;
+    if (!receipt) this.report("finality", "the outcome is final, but the transaction is in no block");
+    const expected = message ? [[message.id, (message.returned ?? message.delivered)?.status]] : [];
+    this.checkEquality(
+      messages.map(({ id, status }: any) => [id, status]),
+      expected,
+    );
+  }
+
+  private checkTrace({ gasUsed, error }: any, receipt: any) {
+    const [actual, expected] = [
+      [gasUsed, error ? "0x0" : "0x1"],
+      [receipt?.gasUsed, receipt?.status],
+    ];
+    if (!isDeepStrictEqual(actual, expected))
+      this.report("trace", `gas and status are ${actual}, expected ${expected}`);
   }
 
   private checkLatestNumber(number: number) {
@@ -172,16 +195,10 @@ export class AnswerCheck {
 
   private checkLogs({ fromBlock, toBlock, topics }: any, logs: any[]) {
     const [first, last] = [Number(fromBlock), isHex(toBlock) ? Number(toBlock) : this.chain.blocks.length];
-    const keys = topics
-      ? [`id/${topics[1]}`]
-      : Array.from({ length: last - first + 1 }, (_, index) => `block/${first + index}`);
-    const events = keys
-      .flatMap((key) => this.chain.findEvents(key))
-      .filter(({ blockNumber }) => Number(blockNumber) >= first && Number(blockNumber) <= last);
-    const hashes = [...new Set(events.map((event) => event.transactionHash))];
-    const expected = hashes
-      .flatMap((hash) => this.chain.receipts.get(hash).logs)
-      .filter((log) => log.address === GATEWAY);
+    const receipts = topics
+      ? this.chain.findEvents(`id/${topics[1]}`).map((event) => this.chain.receipts.get(event.transactionHash))
+      : this.chain.blocks.slice(first, last + 1).flatMap((block) => block?.receipts ?? []);
+    const expected = [...new Set(receipts)].flatMap(({ logs }) => logs).filter((log) => log.address === GATEWAY);
     this.checkEquality(logs, expected.slice(0, logs.length));
     if (logs.length >= expected.length) return;
     // A range that ends at a block number must be answered in full or refused.
@@ -252,6 +269,7 @@ export class AnswerCheck {
     const isSynchronous = method === "eth_sendRawTransactionSync";
     const isRepeat = code === repeated && message.startsWith("repeated send");
     if (isSend(this.exchange) && (code === unconfirmed || isRepeat) && data === keccak256(params[0])) return;
+    if (method === LIST_METHOD && code === unconfirmed && data === undefined) return;
     if (isSynchronous && code === notAdmitted && data === keccak256(params[0])) return;
     if (isSynchronous && code === nonceGap && Number(data) < (parseTransaction(params[0]).nonce ?? 0)) return;
     // A dropped transaction can still execute through another node, unless another one has finalized its nonce.
@@ -266,6 +284,8 @@ export class AnswerCheck {
     const requestedNumber = Number(params[0]?.toBlock ?? params[0]?.fromBlock ?? parseStateRead(this.exchange)?.block);
     const isUnknownBlock = code === unknown || message.includes("beyond current head");
     if (isUnknownBlock && requestedNumber > this.minimumNumber) return;
+    if (method === "debug_traceTransaction" && message.includes("not found"))
+      return this.checkAbsence("the trace", this.chain.receipts.get(params[0])?.blockNumber);
     if (isSend(this.exchange) && [invalid, nonceTooLow].includes(code)) {
       const hash = keccak256(params[0]);
       const receipt = this.chain.receipts.get(hash);

@@ -6,13 +6,11 @@ import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import { interlaneBinary } from "../support/devnet.js";
-import type { Cluster, Node } from "./cluster.js";
+import { getMetricsPort, isReady, readMetrics, type Cluster, type Node } from "./cluster.js";
 import type { Random } from "./random.js";
 import { TARGET_GAS_PER_SECOND } from "./record.js";
 
-const getMetricsPort = ({ metricsUrl }: Node) => Number(new URL(metricsUrl).port);
-
-async function runCommand({ directory }: Cluster, command: string): Promise<string> {
+export async function runCommand({ directory }: Cluster, command: string): Promise<string> {
   return (await promisify(execFile)(interlaneBinary, command.split(" "), { cwd: directory })).stdout;
 }
 
@@ -20,13 +18,14 @@ const readRegistry = async (cluster: Cluster) =>
   JSON.parse(await runCommand(cluster, "registry --network network.json"));
 
 /** Returns the public keys of `nodes`, separated by spaces. Generates a key that does not exist. */
-async function readKeys(cluster: Cluster, ...nodes: Node[]): Promise<string> {
+export async function readKeys(cluster: Cluster, ...nodes: Node[]): Promise<string> {
   const outputs = await Promise.all(nodes.map(({ name }) => runCommand(cluster, `keygen --key keys/${name}/node.key`)));
   return outputs.map((output) => output.trim()).join(" ");
 }
 
-async function applyChange(cluster: Cluster, operation: string) {
-  for (const step of [operation, "sign --key keys/governor.key", "submit"])
+async function applyChange(cluster: Cluster, operation: string, cosigners: Node[] = []) {
+  const keyPaths = ["governor.key", ...cosigners.map(({ name }) => `${name}/node.key`)];
+  for (const step of [operation, ...keyPaths.map((path) => `sign --key keys/${path}`), "submit"])
     await runCommand(cluster, `change --network network.json ${step}`);
   rmSync(join(cluster.directory, "change.json"), { force: true });
   cluster.recorder.addEvent("change", operation);
@@ -71,9 +70,10 @@ export async function raiseGasTarget(cluster: Cluster) {
 }
 
 /** Selects the shortest snapshot interval, which is 256 base blocks. A `retentionMs` of 0 keeps everything. */
-export async function setHistoryPolicy(cluster: Cluster, retentionMs: number) {
+export async function setHistoryPolicy(cluster: Cluster, retentionMs: number, archiverKey?: string) {
   const retention = retentionMs > 0 ? `--retention ${retentionMs}ms` : "--keep-everything";
-  await applyChange(cluster, `set-history --snapshot-interval 1s ${retention}`);
+  const archivers = archiverKey ? ` --archivers ${archiverKey}` : "";
+  await applyChange(cluster, `set-history --snapshot-interval 1s ${retention}${archivers}`);
 }
 
 /** Freezes a rollup while `runTask` runs. */
@@ -81,6 +81,14 @@ export async function freezeRollup(cluster: Cluster, chainId: number, runTask: (
   await applyChange(cluster, `freeze --rollup ${chainId}`);
   await runTask();
   await applyChange(cluster, `resume --rollup ${chainId}`);
+}
+
+/** Waits until every storage node has deleted some batches. */
+export async function waitForPruning(cluster: Cluster) {
+  for (const node of cluster.getStorageNodes()) {
+    const hasPruned = async () => (await readMetrics(node, "interlane_storage_pruned_segments_total"))[0] > 0;
+    await cluster.recorder.waitUntil(`pruning on ${node.name}`, hasPruned, 500);
+  }
 }
 
 /** Stops every node, and starts it again with `interlaneBinary`. */
@@ -92,6 +100,7 @@ export async function upgradeNodes(cluster: Cluster) {
     node.command[0] = interlaneBinary;
     await cluster.startNode(node, "current");
   }
+  cluster.hasDurablePools = true;
 }
 
 /**
@@ -103,7 +112,7 @@ export async function upgradeNodesInTurn(
   areValidatorsLast: boolean,
   injectFault: () => Promise<unknown>,
 ): Promise<boolean> {
-  const nodes = cluster.getNodes("base", "sequencer", "operator", "verifier", "relayer");
+  const nodes = cluster.getNodes("base", "storage", "sequencer", "operator", "verifier", "relayer");
   for (const node of areValidatorsLast ? nodes.reverse() : nodes) {
     console.log(`${new Date().toISOString()} upgrade ${node.name}`);
     await cluster.killNode(node, "SIGTERM");
@@ -113,6 +122,8 @@ export async function upgradeNodesInTurn(
     await (["base-1", "verifier-1"].includes(node.name) ? injectFault() : sleep(1_000));
     if (!(await cluster.waitUntilReady())) return false;
   }
+  cluster.recorder.addEvent("upgrade", interlaneBinary);
+  cluster.hasDurablePools = true;
   return true;
 }
 
@@ -127,6 +138,7 @@ export async function moveRollup(cluster: Cluster, chainId: number, random: Rand
   if (!former.includes(target)) addEndpoint(cluster, target, chainId);
   const recordRemoval = () => removed.forEach(({ name }) => cluster.recorder.addEvent("unassign", name));
   await setOperators(target);
+  cluster.recorder.addEvent("assign", target.name);
   recordRemoval();
   await sleep(random.drawInteger(3_000, 9_000));
   for (const { name } of removed) cluster.recordPoolLoss(name, [chainId]);
@@ -134,31 +146,67 @@ export async function moveRollup(cluster: Cluster, chainId: number, random: Rand
   recordRemoval();
 }
 
-/** Replaces a sequencer or verifier by a new node, and stops `oldNode` once the change has taken effect. */
-export async function replaceNode(cluster: Cluster, oldNode: Node) {
-  const { nodes } = cluster.network;
-  const [oldPort, port] = [getMetricsPort(oldNode), Math.max(...nodes.map(getMetricsPort)) + 3];
+/** Configures a node like `template`, with free ports and a key directory of its own. */
+export function createNodeCopy(cluster: Cluster, template: Node, role = template.role): Node {
+  const [oldPort, port] = [getMetricsPort(template), cluster.findFreeMetricsPort()];
   const renameNode = (text: string) =>
     text
-      .replaceAll(oldNode.name, `${oldNode.role}-${port}`)
+      .replaceAll(template.name, `${role}-${port}`)
       .replace(
         /(?<=(?:(?:peer|rpc|metrics) = "|http:\/\/)127\.0\.0\.1:)\d+/g,
         (old) => `${Number(old) - oldPort + port}`,
       );
-  const node: Node = JSON.parse(renameNode(JSON.stringify(oldNode)));
-  writeFileSync(node.command.at(-1)!, renameNode(readFileSync(oldNode.command.at(-1)!, "utf8")));
+  const node: Node = { ...JSON.parse(renameNode(JSON.stringify(template))), role };
+  writeFileSync(node.command.at(-1)!, renameNode(readFileSync(template.command.at(-1)!, "utf8")));
   mkdirSync(join(cluster.directory, "keys", node.name));
-  const keys = `--old ${await readKeys(cluster, oldNode)} --new ${await readKeys(cluster, node)}@127.0.0.1:${port - 2}`;
-  await cluster.startNode(node, "empty");
-  nodes.push(node);
+  return node;
+}
+
+/** Starts a successor of `oldNode`, and returns it with the options that name the two in a change. */
+async function startSuccessor(cluster: Cluster, oldNode: Node): Promise<[Node, string]> {
+  const node = createNodeCopy(cluster, oldNode);
+  const address = `127.0.0.1:${getMetricsPort(node) - 2}`;
+  const options = `--old ${await readKeys(cluster, oldNode)} --new ${await readKeys(cluster, node)}@${address}`;
+  await cluster.addNode(node);
   for (const { chainId } of cluster.endpoints.filter((endpoint) => endpoint.node === oldNode.name))
     addEndpoint(cluster, node, chainId);
-  await applyChange(cluster, `replace-${node.role} ${keys}`);
+  return [node, options];
+}
+
+/** Replaces a sequencer or verifier by a new node, and stops `oldNode` once the change has taken effect. */
+export async function replaceNode(cluster: Cluster, oldNode: Node) {
+  const [, options] = await startSuccessor(cluster, oldNode);
+  await applyChange(cluster, `replace-${oldNode.role} ${options}`);
   await waitForScheduledChanges(cluster, `the replacement of ${oldNode.name}`);
   await cluster.removeNode(oldNode);
 }
 
-function addEndpoint(cluster: Cluster, node: Node, chainId: number) {
+/**
+ * Replaces a validator or storage node. It calls `injectFault` again and again while the change is pending, and once
+ * more after it, while `oldNode` still runs. With `isImmediate`, `oldNode` is stopped before the change instead.
+ */
+export async function replaceMember(
+  cluster: Cluster,
+  oldNode: Node,
+  isImmediate: boolean,
+  injectFault: (isPending: boolean) => Promise<unknown>,
+) {
+  const validators = cluster.getNodes("base").filter((node) => node !== oldNode);
+  const [node, options] = await startSuccessor(cluster, oldNode);
+  if (isImmediate) await cluster.removeNode(oldNode);
+  const command = oldNode.role === "base" ? "replace-validator" : "replace-storage-node";
+  await applyChange(cluster, `${command} ${options}${isImmediate ? " --immediate" : ""}`, [...validators, node]);
+  await cluster.recorder.waitUntil(`the replacement of ${oldNode.name}`, async () => {
+    const isPending = (await readRegistry(cluster)).rules.membership?.pending?.length > 0;
+    await injectFault(isPending);
+    return !isPending;
+  });
+  await cluster.recorder.waitUntil(`readiness of ${node.name}`, () => isReady(node));
+  if (!isImmediate) await cluster.removeNode(oldNode);
+  await runCommand(cluster, "registry --network network.json --update");
+}
+
+export function addEndpoint(cluster: Cluster, node: Node, chainId: number) {
   const endpoint = { node: node.name, chainId, url: `http://127.0.0.1:${getMetricsPort(node) - 1}/${chainId}` };
   cluster.endpoints.push(endpoint);
   cluster.onEndpointAdded?.(endpoint);

@@ -5,6 +5,7 @@ import { AdmissionCheck, isPossibleAdmission } from "./admissions.js";
 import { AnswerCheck } from "./answers.js";
 import { FeeCheck } from "./fees.js";
 import { Freshness } from "./freshness.js";
+import { checkAudits, checkOldState, checkRetention } from "./history.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
 import {
   ERROR_CODES,
@@ -17,6 +18,7 @@ import {
   type RunEvent,
   type Setup,
 } from "./record.js";
+import { ReferenceCheck } from "./references.js";
 
 const EMPTY_TRIE_ROOT = keccak256("0x80");
 
@@ -41,21 +43,6 @@ function checkSupply(setup: Setup, exchanges: Exchange[], finalExchanges: Exchan
     if (balanceCount !== expectedCount)
       report("coverage", `${balanceCount} final balances of ${asset}, expected ${expectedCount}`);
     else if (total !== expected) report("supply", `the balances of ${asset} add up to ${total}, expected ${expected}`);
-  }
-}
-
-/** After its backfill, a node has every block within its retention, whichever disks were lost. */
-function checkRetention(setup: Setup, model: Model, events: RunEvent[], exchanges: Exchange[], report: Report) {
-  for (const exchange of exchanges) {
-    const { method, node, chainId, params, error, startMs, endMs } = exchange;
-    const [chain, number] = [model.chains.get(chainId), Number(params[0])];
-    if (method !== "eth_getBlockReceipts" || error?.code !== ERROR_CODES.pruned || !chain?.blocks[number]?.header)
-      continue;
-    const lastEvent = events.filter(({ subject, timeMs }) => subject === node && timeMs <= endMs).at(-1);
-    if (lastEvent?.action !== "backfilled" || lastEvent.timeMs > startMs) continue;
-    const ageMs = endMs - chain.getTimeRange(number)[0];
-    if (!setup.hasRetention || ageMs < setup.retentionMs)
-      report("durability", `block ${number} is called pruned at the age of ${ageMs} ms`, exchange);
   }
 }
 
@@ -136,7 +123,7 @@ function checkRebuilds(events: RunEvent[], report: Report) {
   }
 }
 
-/** Drops the requests that release 0.4.0 does not know, and gives its empty blocks and its outcomes their form of today. */
+/** Drops the requests that an earlier release does not know, and gives the empty blocks and outcomes of 0.4.0 today's form. */
 function convertOldAnswers(exchanges: Exchange[], upgradeMs: number): Exchange[] {
   const emptyRoot = exchanges.find(({ result }) => result?.transactions?.length === 0)?.result.transactionsRoot;
   return exchanges.flatMap((exchange) => {
@@ -182,7 +169,7 @@ export function checkRecord(entries: Entry[]) {
     if (action === "timeout") report("resolution", `timed out waiting for ${subject}`);
     if (action === "exit") report("resolution", `${subject} exited by itself`);
   }
-  const model = new Model(setup, exchanges, upgradeMs > 0, finalReadMs, events, report);
+  const model = new Model(setup, exchanges, !setup.hasPayee, finalReadMs, events, report);
   const fees = new FeeCheck(setup, model, exchanges, report);
   const freshness = new Freshness(exchanges, events);
   for (const exchange of exchanges) {
@@ -194,7 +181,11 @@ export function checkRecord(entries: Entry[]) {
   checkStatusOrder(exchanges, report);
   checkRetention(setup, model, events, exchanges, report);
   checkDurability(setup, model, finalExchanges, report);
-  new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(upgradeMs);
+  const oldStateReads = checkOldState(setup, model, events, exchanges, report);
+  const references = new ReferenceCheck(setup, model, report);
+  const audits = entries.filter((entry) => entry.type === "audit");
+  checkAudits(setup, model, audits, report);
+  new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(setup.hasPayee ? 0 : upgradeMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);
   if (splitBatches === 0 && events.some(({ action }) => action === "pool-full"))
@@ -204,7 +195,7 @@ export function checkRecord(entries: Entry[]) {
   if (hasPriceRise && fees.counts.raisedMessageFees === 0) report("coverage", "no message paid a raised price");
 
   const droppedStatuses = exchanges.filter(({ result }) => result?.status === "dropped").length;
-  const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model), droppedStatuses };
+  const counts = { exchanges: exchanges.length, ...countOutcomes(setup, model), ...references.counts, droppedStatuses };
   for (const [name, count] of Object.entries(counts)) if (count === 0) report("coverage", `the count of ${name} is 0`);
   const listSubjects = ({ method, node, chainId }: Exchange) => [method, `chain ${chainId} on ${node}`];
   const answered = new Set(exchanges.filter(({ error }) => !error).flatMap(listSubjects));
@@ -222,6 +213,9 @@ export function checkRecord(entries: Entry[]) {
     registryChanges: countEvents("change"),
     snapshotImports: statistics.reduce((sum, { snapshotImportCount }) => sum + snapshotImportCount, 0),
     stateReads: statistics.reduce((sum, { stateReadCount }) => sum + stateReadCount, 0),
+    oldStateReads,
+    audits: audits.length,
+    uncheckedAdmissions: exchanges.filter(({ error }) => error?.code === ERROR_CODES.unconfirmed && !error.data).length,
     damagedFiles: countEvents("damage"),
     rebuilds: countEvents("rebuild"),
     clockSteps: countEvents("clock-step"),

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
-import { closeSync, existsSync, openSync, readdirSync, readFileSync, statSync } from "node:fs";
+import { closeSync, cpSync, existsSync, openSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -22,7 +22,7 @@ type NetworkFile = {
   nodes: Node[];
 };
 
-const OWN_RESTART_PATTERN = /(set damaged data aside|restarting to reopen the files).*/g;
+const LOG_EVENT_PATTERN = /(set damaged data aside|restarting to reopen the files|loaded a snapshot).*/g;
 
 /** Returns the state letter of each thread that has not exited. */
 function readThreadStates(pid: number): string[] {
@@ -34,6 +34,8 @@ function readThreadStates(pid: number): string[] {
     return existsSync(`/proc/${pid}`) ? ["R"] : [];
   }
 }
+
+export const getMetricsPort = ({ metricsUrl }: Node) => Number(new URL(metricsUrl).port);
 
 const isRunning = ({ pid }: Node) => readThreadStates(pid).length > 0;
 
@@ -64,10 +66,12 @@ async function copyDirectory(source: string, target: string) {
 
 export class Cluster {
   endpoints: Endpoint[];
+  /** Whether a restart keeps every admitted transaction, which earlier releases do not promise. */
+  hasDurablePools = true;
   onEndpointAdded?: (endpoint: Endpoint) => void;
   readonly chainIds: number[];
   private readonly poolLossCounts = new Map<string, number>();
-  private readonly logCursors = new Map<string, { byteCount: number; restartCount: number }>();
+  private readonly logCursors = new Map<string, { byteCount: number; eventCount: number }>();
 
   private constructor(
     readonly network: NetworkFile,
@@ -83,13 +87,14 @@ export class Cluster {
     this.endpoints = chains.flatMap(({ chainId, rpcUrls }) =>
       rpcUrls.map((url) => ({ node: findNode(url).name, chainId, url })),
     );
-    setInterval(() => network.nodes.forEach((node) => this.recordOwnRestarts(node)), 500).unref();
+    setInterval(() => network.nodes.forEach((node) => this.recordLogEvents(node)), 500).unref();
     process.on("exit", () => network.nodes.filter(isRunning).forEach(({ pid }) => process.kill(pid, "SIGKILL")));
   }
 
   /** Every process of the devnet is stopped when this process exits. */
-  static async startDevnet(command: string[], outputDirectory: string, recorder: Recorder) {
+  static async startDevnet(command: string[], outputDirectory: string, recorder: Recorder, layoutPath?: string) {
     const directory = join(outputDirectory, "devnet");
+    if (layoutPath) cpSync(layoutPath, join(directory, "devnet.toml"));
     const logPath = join(outputDirectory, "devnet.log");
     const devnet = spawnLogged([...command, "--data-dir", directory], logPath);
     process.on("exit", () => devnet.kill());
@@ -105,11 +110,21 @@ export class Cluster {
     return this.network.nodes.filter(({ role }) => roles.includes(role));
   }
 
+  /** Returns the nodes that hold the batches and the snapshots. */
+  getStorageNodes(): Node[] {
+    return this.getNodes(this.getNodes("storage").length > 0 ? "storage" : "base");
+  }
+
+  /** A node's peer and RPC ports are the two before its metrics port. */
+  findFreeMetricsPort(): number {
+    return Math.max(...this.network.nodes.map(getMetricsPort)) + 3;
+  }
+
   getEndpoints(chainId: number): Endpoint[] {
     return this.endpoints.filter((endpoint) => endpoint.chainId === chainId);
   }
 
-  /** Returns how often an endpoint has lost its transaction pool, by a restart or a change of the registry. */
+  /** Returns how often an endpoint has lost its transaction pool, with its data or by a change of the registry. */
   countPoolLosses({ node, chainId }: Omit<Endpoint, "url">): number {
     return this.poolLossCounts.get(`${node}/${chainId}`) ?? 0;
   }
@@ -120,17 +135,21 @@ export class Cluster {
   }
 
   /** A node that restarts itself keeps its process id, so only its log shows the loss of its pool. */
-  private recordOwnRestarts(node: Node) {
-    const cursor = this.logCursors.get(node.name) ?? { byteCount: 0, restartCount: 0 };
+  private recordLogEvents(node: Node) {
+    const cursor = this.logCursors.get(node.name) ?? { byteCount: 0, eventCount: 0 };
     const byteCount = statSync(this.getLogPath(node)).size;
     if (byteCount === cursor.byteCount) return;
-    const lines = readFileSync(this.getLogPath(node), "utf8").match(OWN_RESTART_PATTERN) ?? [];
-    for (const line of lines.slice(cursor.restartCount)) {
+    const lines = readFileSync(this.getLogPath(node), "utf8").match(LOG_EVENT_PATTERN) ?? [];
+    for (const line of lines.slice(cursor.eventCount)) {
+      if (line.startsWith("loaded")) {
+        this.recorder.addEvent("snapshot", node.name);
+        continue;
+      }
       console.log(`  ${node.name}: ${line.slice(0, 300)}`);
       this.recorder.addEvent(line.includes("damaged") ? "rebuild" : "restart", node.name);
       setTimeout(() => this.recordPoolLoss(node.name), 1_000);
     }
-    this.logCursors.set(node.name, { byteCount, restartCount: lines.length });
+    this.logCursors.set(node.name, { byteCount, eventCount: lines.length });
   }
 
   countSnapshotImports(node: Node): number {
@@ -159,6 +178,11 @@ export class Cluster {
     }
   }
 
+  async addNode(node: Node) {
+    await this.startNode(node, "empty");
+    this.network.nodes.push(node);
+  }
+
   async removeNode(node: Node) {
     await this.killNode(node, "SIGTERM");
     this.network.nodes.splice(this.network.nodes.indexOf(node), 1);
@@ -180,7 +204,7 @@ export class Cluster {
     if (disk === "old") await copyDirectory(`${node.dataDir}.backup`, node.dataDir);
     if (disk !== "current") this.recorder.addEvent(disk === "old" ? "restore" : "wipe", node.name);
     this.recorder.addEvent("start", node.name);
-    this.recordPoolLoss(node.name);
+    if (disk !== "current" || !this.hasDurablePools) this.recordPoolLoss(node.name);
     node.pid = spawnLogged(node.command, this.getLogPath(node)).pid!;
   }
 
@@ -210,7 +234,7 @@ export class Cluster {
   async waitForBackfills(): Promise<boolean> {
     // The gauges are updated twice a second.
     await sleep(1_000);
-    for (const node of this.getNodes("base", "operator", "verifier")) {
+    for (const node of this.getNodes("base", "operator", "verifier", "replica")) {
       const isDone = async () => {
         const values = await readMetrics(node, "interlane_rollup_backfill_pending");
         return values.length > 0 && !values.includes(1);

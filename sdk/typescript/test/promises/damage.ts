@@ -42,6 +42,7 @@ export function damageFile(cluster: Cluster, node: Node, random: Random, pattern
   applyDamage();
   console.log(`  ${kind} at ${offset} of ${size}: ${node.name}/${name}`);
   cluster.recorder.addEvent("damage", node.name);
+  cluster.recordPoolLoss(node.name);
 }
 
 /** Makes every attempt of `node` to open a file or a socket fail for `durationMs`. */

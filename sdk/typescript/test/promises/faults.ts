@@ -7,24 +7,30 @@ import {
   freezeRollup,
   moveRollup,
   raiseGasTarget,
+  replaceMember,
   replaceNode,
   setHistoryPolicy,
   upgradeNodes,
   upgradeNodesInTurn,
+  waitForPruning,
 } from "./changes.js";
 import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
 import { EXPENSIVE_CALL, GAS_BURNING_CALL, STORAGE_CALL, type Load } from "./load.js";
+import { startObservers } from "./observers.js";
 import type { Random } from "./random.js";
 import { createRebuildScenarios } from "./rebuilds.js";
 import { getTimeMs, LASTING_STEP_SECONDS } from "./record.js";
 
-const ROLES = ["base", "sequencer", "operator", "verifier", "relayer"];
+const ROLES = ["base", "sequencer", "operator", "verifier", "relayer", "storage", "archiver", "replica", "auditor"];
+
+/** The audit is a command, which exits on a local failure. */
+const isSelfRepairing = ({ role }: Node) => role !== "auditor";
 
 function createScenarios(cluster: Cluster, load: Load, random: Random): Record<string, () => Promise<unknown>> {
   const pickNode = (role: string) => random.pickItem(cluster.getNodes(role));
-  const pickOnePerRole = () => ROLES.map(pickNode);
+  const pickOnePerRole = (roles = ROLES) => roles.filter((role) => cluster.getNodes(role).length > 0).map(pickNode);
   const pickRollup = () => random.pickItem(cluster.chainIds.slice(1));
   const restartNodes = async (
     nodes: Node[],
@@ -107,7 +113,9 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
   };
   return {
     "damage-one-per-role": async () => {
-      await Promise.all(["base", "operator", "verifier"].map((role) => restartWithDamage(pickNode(role))));
+      await Promise.all(
+        pickOnePerRole(["base", "operator", "verifier", "storage", "replica"]).map((node) => restartWithDamage(node)),
+      );
       await cluster.waitUntilReady();
     },
     "damage-all-rollup-nodes": async () => {
@@ -116,21 +124,21 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     },
     // The rebuild succeeds only if each validator had its batches back before the next one lost them.
     "damage-batches-of-each-validator": async () => {
-      for (const node of random.shuffleItems(cluster.getNodes("base"))) {
+      for (const node of random.shuffleItems(cluster.getStorageNodes())) {
         await restartWithDamage(node, /^batches\/.*segment$/);
         if (!(await cluster.waitUntilReady())) return;
       }
       await restartNodes(cluster.getNodes("operator", "verifier"), "empty");
     },
     "restore-copies-of-running-nodes": async () => {
-      const nodes = pickOnePerRole();
+      const nodes = pickOnePerRole().filter(isSelfRepairing);
       await Promise.all(nodes.map((node) => cluster.backUpFiles(node)));
       for (const { name } of nodes) cluster.recorder.addEvent("damage", name);
       await restartNodes(nodes, "old");
       if (await cluster.waitUntilReady()) await Promise.all(nodes.map((node) => cluster.backUpDisk(node)));
     },
     "refuse-descriptors": () => {
-      const nodes = random.pickItem([pickOnePerRole(), cluster.network.nodes]);
+      const nodes = random.pickItem([pickOnePerRole(), cluster.network.nodes]).filter(isSelfRepairing);
       return Promise.all(nodes.map((node) => refuseDescriptors(node, random.drawInteger(2_000, 12_000))));
     },
     "step-clocks-back": () =>
@@ -299,7 +307,7 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
     },
     // The rebuild succeeds only if each validator had its batches back when it reported readiness.
     "wipe-each-validator-then-rollup-nodes": async () => {
-      for (const node of random.shuffleItems(cluster.getNodes("base"))) {
+      for (const node of random.shuffleItems(cluster.getNodes("base", "storage"))) {
         await restartNodes([node], "empty", 0);
         if (!(await cluster.waitUntilReady())) return;
       }
@@ -338,6 +346,17 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
       await stepClocks(cluster.getNodes("base"), -LASTING_STEP_SECONDS, () => sleep(25_000));
       await sleep(25_000);
     },
+    "replace-validator-during-pauses": () =>
+      replaceMember(cluster, pickNode("base"), false, () => pauseNodes(pickOnePerRole(), random.drawInteger(0, 2_000))),
+    "kill-all-after-handover": () =>
+      replaceMember(cluster, pickNode("base"), true, async (isPending) => {
+        if (!isPending) await restartNodes(cluster.network.nodes);
+      }),
+    // The rollup nodes start from the genesis, whose validators and storage nodes have changed.
+    "wipe-all-rollup-nodes-after-storage-change": () =>
+      replaceMember(cluster, random.pickItem(cluster.getStorageNodes()), true, async (isPending) => {
+        if (!isPending) await restartNodes(cluster.getNodes("operator", "verifier"), "empty");
+      }),
   };
 }
 
@@ -348,6 +367,7 @@ export type Schedule = {
   shard?: { index: number; count: number };
   isUpgrade: boolean;
   rollingUpgrade?: { areValidatorsLast: boolean };
+  hasObservers: boolean;
 };
 
 /** Every node is ready before the next scenario starts, so at most one validator at a time lacks its data. */
@@ -357,6 +377,7 @@ export async function injectFaults(
   random: Random,
   schedule: Schedule,
   retentionMs: number,
+  settingsPath: string,
 ) {
   const { durationMs, shard, isUpgrade, rollingUpgrade } = schedule;
   const hasFloor = retentionMs > 0;
@@ -371,6 +392,7 @@ export async function injectFaults(
   if (names.length === 0) throw new Error("--shard selects no scenario");
   await sleep(4_000);
   for (const node of cluster.network.nodes) await cluster.backUpDisk(node);
+  if (hasFloor && (isUpgrade || rollingUpgrade)) await waitForPruning(cluster);
   if (isUpgrade) {
     await sleep(15_000);
     await upgradeNodes(cluster);
@@ -382,7 +404,9 @@ export async function injectFaults(
     if (!(await upgradeNodesInTurn(cluster, rollingUpgrade.areValidatorsLast, scenarios["wipe-one-per-role"]))) return;
     await scenarios["activate-rules"]();
   }
-  await setHistoryPolicy(cluster, retentionMs);
+  const archiverKey = schedule.hasObservers ? await startObservers(cluster, settingsPath) : undefined;
+  await setHistoryPolicy(cluster, retentionMs, archiverKey);
+  if (!(await cluster.waitUntilReady())) return;
   do {
     for (const name of random.shuffleItems(names)) {
       console.log(`${new Date().toISOString()} ${name}`);

@@ -8,6 +8,7 @@ import {
   getContractAddress,
   hexToBytes,
   keccak256,
+  toHex,
   zeroAddress,
   type Hex,
 } from "viem";
@@ -23,6 +24,7 @@ const SCENARIO_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 1;
 const RESIGNING_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 2;
 const FIRST_BIDDER_INDEX = SENDERS_PER_CHAIN + 3;
 const LOW_BIDDER_INDEX = FIRST_BIDDER_INDEX + 4;
+const REFERENCE_PAYER_INDEX = LOW_BIDDER_INDEX + 1;
 /** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
 const FEE_CAP_FACTOR = 16n;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
@@ -94,7 +96,8 @@ export class Load {
     );
     const resigningSenders = this.cluster.chainIds.map((chainId) => this.runResigningSender(chainId));
     const lowBidders = this.cluster.chainIds.map((chainId) => this.runLowBidder(chainId));
-    await Promise.all([...senders, ...resigningSenders, ...lowBidders, this.repeatDeliveries()]);
+    const referencePayers = this.cluster.chainIds.map((chainId) => this.runReferencePayer(chainId));
+    await Promise.all([...senders, ...resigningSenders, ...lowBidders, ...referencePayers, this.repeatDeliveries()]);
   }
 
   /** Calls `injectFault` as soon as a batch is answered. If the answer means that it is ordered, it is never resent. */
@@ -116,7 +119,8 @@ export class Load {
     const submissions: Submission[] = [];
     const submitMissing = async () => {
       const missing = submissions.filter((submission) => this.needsSubmission(submission)).slice(0, 40);
-      if (missing.length > 0) await this.submitBatch(random.pickItem(this.cluster.getEndpoints(chainId)), missing);
+      if (missing.length > 0)
+        await this.submitBatch(random.pickItem(this.cluster.getEndpoints(chainId)), missing, random.drawBoolean(50));
       return missing.length === 0;
     };
     for (; submissions.length < 500; await sleep(100)) {
@@ -251,7 +255,7 @@ export class Load {
           if (result) this.forcedCalls.push({ to: GATEWAY, data: result });
         }
       }
-      if (mode === "batch") await this.submitBatch(endpoint, submissions);
+      if (mode === "batch") await this.submitBatch(endpoint, submissions, random.drawBoolean(50));
       // Every pool holds the later nonces, and releases its copies when `waitForReceipts` submits the first one.
       if (mode === "gap" && submissions.length > 1)
         await Promise.all(
@@ -327,6 +331,43 @@ export class Load {
     }
   }
 
+  /** Signs its recent references again with new nonces, before and after their expiry, as a payer without a journal does. */
+  private async runReferencePayer(chainId: number) {
+    const random = new Random(`${this.seed}/reference-payer/${chainId}`);
+    const { chainIds, network } = this.cluster;
+    const account = privateKeyToAccount(network.accounts[REFERENCE_PAYER_INDEX].privateKey);
+    const expiries: bigint[] = [];
+    const createPayout = (destination: number) => {
+      if (expiries.length === 0 || random.drawBoolean(70))
+        expiries.push(BigInt(Date.now() + random.drawInteger(-200, random.pickItem([400, 5_000, 20_000]))));
+      const number = Math.max(1, expiries.length - random.pickItem([0, 0, 0, random.drawInteger(1, 60)]));
+      return {
+        destination: BigInt(destination),
+        recipient: random.pickItem(this.wallets),
+        asset: random.pickItem(network.assets).address,
+        amount: BigInt(random.drawInteger(1, 1_000_000)),
+        referenceId: toHex(number, { size: 32 }),
+        expiryMs: expiries[number - 1],
+      };
+    };
+    const createCall = (): Call => {
+      const isList = random.drawBoolean(30);
+      const payouts = isList ? [chainId, chainId].map(createPayout) : [createPayout(random.pickItem(chainIds))];
+      const [{ destination, recipient, asset, amount, referenceId, expiryMs }] = payouts;
+      const deadlineMs = Number(destination) !== chainId && random.drawBoolean(30) ? BigInt(Date.now() + 500) : 0n;
+      const args = [destination, recipient, asset, amount, deadlineMs, 0n, "0x", 0n, referenceId, expiryMs] as const;
+      const data = isList
+        ? encodeFunctionData({ abi: GATEWAY_ABI, functionName: "sendPayouts", args: [payouts] })
+        : encodeFunctionData({ abi: GATEWAY_ABI, functionName: "sendWithReference", args });
+      const value = payouts.reduce((sum, payout) => sum + (payout.asset === zeroAddress ? payout.amount : 0n), 0n);
+      return { to: GATEWAY, value, data };
+    };
+    for (let nonce = 0; !this.isStopping; nonce++) {
+      const raw = await this.signCall(account, chainId, nonce, createCall());
+      await this.waitForReceipt(chainId, { variants: [raw] }, random);
+    }
+  }
+
   private getResignedVariants(chainId: number, nonce: number): Hex[] {
     const key = `${chainId}/${nonce}`;
     return this.resignedVariants.get(key) ?? this.resignedVariants.set(key, []).get(key)!;
@@ -343,12 +384,15 @@ export class Load {
     return !error;
   }
 
-  private async submitBatch(endpoint: Endpoint, submissions: Submission[]) {
+  private async submitBatch(endpoint: Endpoint, submissions: Submission[], isList = false) {
     const acceptor = { endpoint, poolLossCount: this.cluster.countPoolLosses(endpoint) };
-    const exchanges = await this.recorder.sendBatch(
-      endpoint,
-      submissions.map(({ variants }) => ["eth_sendRawTransaction", variants[0]]),
-    );
+    const transactions = submissions.map(({ variants }) => variants[0]);
+    const exchanges = await (isList
+      ? this.recorder.sendTransactionList(endpoint, transactions)
+      : this.recorder.sendBatch(
+          endpoint,
+          transactions.map((raw) => ["eth_sendRawTransaction", raw]),
+        ));
     for (const [index, { error }] of exchanges.entries()) {
       if (!error || error.code === ERROR_CODES.nonceTooLow) submissions[index].acceptor = acceptor;
     }

@@ -1,5 +1,6 @@
 /** A black-box check of the promises under load and faults. `docs/promises.md` describes its options. */
 
+import { execFileSync } from "node:child_process";
 import { randomInt } from "node:crypto";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -13,6 +14,7 @@ import { injectFaults, type Schedule } from "./faults.js";
 import { Load } from "./load.js";
 import { CHECKS, getEventStatus, parseGatewayEvents } from "./model.js";
 import { checkMutations } from "./mutations.js";
+import { recordAudits } from "./observers.js";
 import { Random } from "./random.js";
 import { ChainReader } from "./readers.js";
 import { getTimeMs, PAYEE, readRecord, type Setup } from "./record.js";
@@ -30,6 +32,8 @@ const { values: options } = parseArgs({
     scenario: { type: "string", multiple: true },
     shard: { type: "string" },
     settings: { type: "string" },
+    layout: { type: "string" },
+    observers: { type: "boolean" },
     "upgrade-from": { type: "string" },
     "rolling-upgrade-from": { type: "string" },
     "validators-last": { type: "boolean" },
@@ -70,22 +74,27 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   const recordPath = join(outputDirectory, "record.jsonl");
   const recorder = new Recorder(recordPath);
   const basePort = process.env.INTERLANE_BASE_PORT ?? String(await findBasePort());
-  const settings = options.settings ? readFileSync(options.settings, "utf8") : "";
+  let settings = options.settings ? readFileSync(options.settings, "utf8") : "";
   const retentionMs = Number(/^retention_ms\s*=\s*([\d_]+)/m.exec(settings)?.[1].replaceAll("_", "") ?? 0);
   const hasRetention = retentionMs > 0;
-  const oldBinary = options["upgrade-from"] && resolve(options["upgrade-from"]);
+  const oldBinary = options["upgrade-from"] ?? options["rolling-upgrade-from"];
+  const [firstBinary, hasOldStart] = [resolve(oldBinary ?? interlaneBinary), oldBinary !== undefined];
   // Release 0.4.0 knows neither fee parameters nor payees.
-  const [minBaseFee, hasPayee] = oldBinary ? [1, false] : [MIN_BASE_FEE, true];
-  const feeOptions = oldBinary ? [] : ["--min-base-fee", String(minBaseFee)];
+  const hasPayee = execFileSync(firstBinary, ["devnet", "--help"]).includes("--min-base-fee");
+  const minBaseFee = hasPayee ? MIN_BASE_FEE : 1;
+  const feeOptions = hasPayee ? ["--min-base-fee", String(minBaseFee)] : [];
+  // Earlier releases prune only what their own snapshots replace.
+  if (hasOldStart && hasRetention) settings = settings.replace("[rollup]", "[rollup]\nsnapshot_interval_ms = 4_000");
   const settingsPath = join(outputDirectory, "settings.toml");
   writeFileSync(settingsPath, hasPayee ? `${settings}\n[relayer]\npayee = "${PAYEE}"\n` : settings);
   if (options.scenario?.some((name) => name.startsWith("step-clocks")) ?? true) enableClockSteps(outputDirectory);
-  const firstBinary = oldBinary ?? resolve(options["rolling-upgrade-from"] ?? interlaneBinary);
   const cluster = await Cluster.startDevnet(
     [firstBinary, "devnet", "--base-port", basePort, "--settings", settingsPath, ...feeOptions],
     outputDirectory,
     recorder,
+    options.layout,
   );
+  cluster.hasDurablePools = !hasOldStart;
   const { chainIds, network } = cluster;
   const load = new Load(cluster, recorder, seed, BigInt(minBaseFee));
   const genesisBlocks = await Promise.all(
@@ -107,6 +116,7 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
     retentionMs,
     minBaseFee,
     hasPayee,
+    hasOldStart,
   };
   recorder.addEntry(setup);
   const readers = chainIds.map((chainId) => new ChainReader(chainId, cluster, recorder, setup, load));
@@ -116,7 +126,7 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   await recorder.waitForTask("the deployment of the recipients", load.deployRecipients());
 
   const clients = load.runClients();
-  await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule, retentionMs);
+  await injectFaults(cluster, load, new Random(`${seed}/faults`), schedule, retentionMs, settingsPath);
   load.isStopping = true;
   await recorder.waitForTask("a receipt for every signed nonce", clients);
   readers.forEach((reader) => (reader.isDraining = true));
@@ -127,6 +137,7 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   recorder.addEvent("final-read", "every endpoint");
   await Promise.all(readers.map((reader) => reader.readBalances().then(() => reader.readHistory())));
   if (await cluster.waitUntilReady()) await cluster.recordStatistics();
+  if (cluster.getNodes("auditor").length > 0) await recordAudits(cluster);
   await recorder.closeFile();
   await cluster.stopNodes();
   return recordPath;
@@ -157,6 +168,7 @@ const schedule: Schedule = {
   durationMs: parseInteger("duration") * 1000,
   names: options.scenario,
   shard: options.shard === undefined ? undefined : parseShard(options.shard),
+  hasObservers: !!options.observers,
   isUpgrade: options["upgrade-from"] !== undefined,
   rollingUpgrade: options["rolling-upgrade-from"] ? { areValidatorsLast: !!options["validators-last"] } : undefined,
 };

@@ -12,6 +12,7 @@ import {
   size,
   toFunctionSelector,
   zeroAddress,
+  zeroHash,
   type Hex,
 } from "viem";
 import { computeFeeGas } from "./fees.js";
@@ -29,7 +30,9 @@ import {
 const MAX_CLOCK_SKEW_MS = 500;
 /** From a `clock-lead` event: the rest of the step, and block time's return at half the speed of the clocks. */
 const CLOCK_LEAD_DURATION_MS = 6_000 + 3 * LASTING_STEP_SECONDS * 1000;
-const SEND_SELECTOR = toFunctionSelector(GATEWAY_ABI[0]);
+const GATEWAY_SELECTORS = GATEWAY_ABI.filter((item) => item.type === "function").map(toFunctionSelector);
+/** The use of a reference, and its new key. */
+const REFERENCE_GAS = 44_000n;
 
 export const CHECKS = {
   resolution: "P1: every transaction and message resolves, and every node recovers",
@@ -52,6 +55,9 @@ export const CHECKS = {
   price: "a base fee follows from its chain's load, and a message pays its destination's",
   fee: "a sender pays the effective gas price within its cap, and a message's fee as gas",
   reward: "a relayer earns a message's share exactly or not at all, and at most once",
+  reference: "a reference pays at most once and only before its expiry, and payment logs equal what was signed",
+  trace: "a trace has its receipt's gas and result",
+  audit: "the audits of the network and of the archive pass, and the archive has every outcome",
   coverage: "the run exercised every outcome and endpoint",
 };
 export type Report = (check: keyof typeof CHECKS, detail: string, exchange?: Exchange) => void;
@@ -63,6 +69,8 @@ export type Message = Content & {
   source: number;
   destination: number;
   nonce: number;
+  /** Zero without a reference. */
+  referenceId: Hex;
   gasLimit: bigint;
   /** The gas for which the message pays its destination. */
   gas: bigint;
@@ -82,6 +90,30 @@ export function parseStateRead({ method, params }: Exchange): { key: string; blo
   if (method === "eth_call") return { key: `0x${params[0].data.slice(-40)}/${params[0].to}`, block };
   if (method === "eth_getTransactionCount") return { key: `${params[0]}/nonce`, block };
   if (method === "eth_getStorageAt") return { key: `${params[0]}/slot-0`, block };
+}
+
+function decodeGatewayCall(data?: Hex) {
+  const isKnown = GATEWAY_SELECTORS.some((selector) => data?.startsWith(selector));
+  return isKnown ? decodeFunctionData({ abi: GATEWAY_ABI, data: data! }) : undefined;
+}
+
+/** Returns the payments with a reference that a transaction's `data` asks for. */
+export function decodePayments(data?: Hex) {
+  const call = decodeGatewayCall(data);
+  if (!call || call.functionName === "send") return [];
+  const [destination, recipient, asset, amount, , , , , referenceId, expiryMs] = call.args as readonly any[];
+  const payouts =
+    call.functionName === "sendPayouts"
+      ? call.args[0]
+      : [{ destination, recipient, asset, amount, referenceId, expiryMs }];
+  return payouts.map((payout) => ({
+    destination: Number(payout.destination),
+    recipient: payout.recipient.toLowerCase() as Hex,
+    asset: payout.asset.toLowerCase() as Hex,
+    amount: payout.amount as bigint,
+    referenceId: payout.referenceId as Hex,
+    expiryMs: Number(payout.expiryMs),
+  }));
 }
 
 export const parseGatewayEvents = (logs: any[]) =>
@@ -108,14 +140,9 @@ export class ChainModel {
   constructor(readonly chainId: number) {}
 
   addEvent(event: GatewayEvent) {
-    const { args, blockNumber, transactionHash } = event;
+    const { args, transactionHash } = event;
     this.events.push(event);
-    for (const key of [
-      `id/${args.id}`,
-      `block/${Number(blockNumber)}`,
-      `hash/${transactionHash}`,
-      `nonce/${args.peer}/${args.nonce}`,
-    ])
+    for (const key of [`id/${args.id}`, `hash/${transactionHash}`, `nonce/${args.peer}/${args.nonce}`])
       this.eventIndex.set(key, [...this.findEvents(key), event]);
   }
 
@@ -259,29 +286,31 @@ export class Model {
   private indexMessage(source: number, receipt: any, events: GatewayEvent[]) {
     const { transactionHash, from: sender } = receipt;
     const data = this.transactions.get(transactionHash)?.data;
-    const expectedCount = data?.startsWith(SEND_SELECTOR) && receipt.status === "0x1" ? 1 : 0;
+    const call = decodeGatewayCall(data);
+    // The wallets' lists of payouts stay on their chain.
+    const args = call?.functionName !== "sendPayouts" && Number(call?.args[0]) !== source ? call?.args : undefined;
+    const expectedCount = args && receipt.status === "0x1" ? 1 : 0;
     if (events.length !== expectedCount) {
       return this.report(
         "origin",
         `transaction ${transactionHash} queued ${events.length} messages, expected ${expectedCount}`,
       );
     }
-    if (expectedCount === 0) return;
-    const [destination, recipient, asset, amount, deadlineMs, gasLimit, payload] = decodeFunctionData({
-      abi: GATEWAY_ABI,
-      data: data!,
-    }).args;
+    if (!args || expectedCount === 0) return;
+    const [destination, recipient, asset, amount, deadlineMs, gasLimit, payload, , referenceId] = args;
     const { id, nonce } = events[0].args;
     if (this.messages.has(id)) this.report("once", `two messages have the id ${id}`);
-    const [gas, feeGas] = [21_000n + gasLimit + 16n * BigInt(size(payload)), computeFeeGas(data!, receipt.gasUsed)];
+    const gas = 21_000n + gasLimit + 16n * BigInt(size(payload));
+    const feeGas = computeFeeGas(data!, receipt.gasUsed) - (referenceId ? REFERENCE_GAS : 0n);
     const message: Message = {
       id,
       source,
       destination: Number(destination),
       nonce: Number(nonce),
+      referenceId: referenceId ?? zeroHash,
       sender,
       recipient: recipient.toLowerCase() as Hex,
-      asset,
+      asset: asset.toLowerCase() as Hex,
       amount,
       deadlineMs: Number(deadlineMs),
       isCall: gasLimit > 0n,
@@ -335,8 +364,11 @@ export class Model {
     if (gasUsed > gas! || (!data && gasUsed !== 21_000n))
       this.report("fee", `transaction ${hash} used ${gasUsed} gas, expected ${data ? `at most ${gas}` : 21_000}`);
     transferValue(miner, zeroAddress, gasUsed * price);
-    if (receipt.status !== "0x1" || to === GATEWAY) return;
-    if (!to) {
+    if (receipt.status !== "0x1") return;
+    if (to === GATEWAY) {
+      for (const { destination, recipient, asset, amount } of decodePayments(data))
+        if (destination === chain.chainId) transferValue(recipient, asset, amount);
+    } else if (!to) {
       chain.acceptingContract ??= receipt.contractAddress;
       for (let slot = 1n; slot <= FILLED_SLOT_COUNT; slot++)
         chain.addValue(`${receipt.contractAddress}/slot-${slot}`, number, slot);

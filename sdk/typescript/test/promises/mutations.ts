@@ -2,10 +2,20 @@
 
 import { encodeEventTopics, pad, parseTransaction, toHex, zeroHash } from "viem";
 import { checkRecord, type Violation } from "./check.js";
-import { ERROR_CODES, GATEWAY, GATEWAY_ABI, PAYEE, PRIORITY_REFUSAL, type Entry, type Exchange } from "./record.js";
+import {
+  ERROR_CODES,
+  GATEWAY,
+  GATEWAY_ABI,
+  PAYEE,
+  PAYMENT_ABI,
+  PRIORITY_REFUSAL,
+  type Entry,
+  type Exchange,
+} from "./record.js";
 
-type EventName = Extract<(typeof GATEWAY_ABI)[number], { type: "event" }>["name"];
-const getTopic = (eventName: EventName) => encodeEventTopics({ abi: GATEWAY_ABI, eventName })[0];
+const ABI = [...GATEWAY_ABI, ...PAYMENT_ABI];
+type EventName = Extract<(typeof ABI)[number], { type: "event" }>["name"];
+const getTopic = (eventName: EventName) => encodeEventTopics({ abi: ABI, eventName })[0];
 
 /** A copy of a record. An exchange is cloned when it is selected for a change. */
 class RecordCopy {
@@ -75,6 +85,43 @@ const addToField = (object: any, name: string, amount: bigint) => (object[name] 
 
 const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][] = [
   ["resolution", "a refund is missing", (record) => record.selectLog("MessageRefunded").logs.splice(0)],
+  ["reference", "a delivery is logged twice", (record) => record.repeatLog("PaymentDelivered")],
+  [
+    "reference",
+    "a log names another reference",
+    (record) => (record.selectLog("PaymentSent").log.topics[3] = zeroHash),
+  ],
+  [
+    "reference",
+    "a used or expired reference pays",
+    (record) => {
+      for (const { result } of record.selectExchanges("eth_getBlockReceipts"))
+        for (const receipt of result) if (receipt.to === GATEWAY) receipt.status = "0x1";
+    },
+  ],
+  [
+    "trace",
+    "a trace uses more gas",
+    (record) => addToField(record.selectLast("debug_traceTransaction").result, "gasUsed", 1n),
+  ],
+  [
+    "audit",
+    "an audit fails",
+    (record) => record.entries.push({ type: "audit", source: "network", error: "a violation" }),
+  ],
+  [
+    "audit",
+    "the archive lacks messages",
+    (record) => record.entries.push({ type: "audit", source: "archive", report: { messages: { executed: 0 } } }),
+  ],
+  [
+    "durability",
+    "old state is missing",
+    (record) => {
+      for (const exchange of record.selectExchanges("eth_getBalance", ({ params }) => params[1] !== "latest"))
+        Object.assign(exchange, { result: undefined, error: { code: ERROR_CODES.pruned, message: "pruned" } });
+    },
+  ],
   ["origin", "an unsent message executes", (record) => (record.selectLog("MessageExecuted").log.topics[1] = zeroHash)],
   ["once", "a message executes twice", (record) => record.repeatLog("MessageExecuted")],
   ["once", "a refund is paid twice", (record) => record.repeatLog("MessageRefunded")],

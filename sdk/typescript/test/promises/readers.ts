@@ -165,7 +165,7 @@ export class ChainReader {
         for (const { transactionHash } of receipts) this.load.finalizedHashes.add(transactionHash);
         const logs = receipts.flatMap((receipt: any) => receipt.logs).filter((log: any) => log.address === GATEWAY);
         this.gatewayLogs.push(...logs);
-        this.messageIds.push(...logs.map((log: any) => log.topics[1]));
+        this.messageIds.push(...logs.map((log: any) => log.topics[1]).filter((id: Hex) => id !== zeroHash));
       }
     }
   }
@@ -244,6 +244,8 @@ export class ChainReader {
           { address: GATEWAY, topics: [null, id], fromBlock: random.pickItem(["0x0", "0x1"]), toBlock: "latest" },
         ],
         createBalanceRequest(wallet, random.pickItem(this.setup.assets), "latest"),
+        createBalanceRequest(wallet, random.pickItem(this.setup.assets), toHex(number)),
+        createBalanceRequest(wallet, zeroAddress, toHex(Math.max(1, this.recordedNumber - random.drawInteger(0, 200)))),
         ["eth_getTransactionCount", wallet, "latest"],
         ["eth_getTransactionReceipt", hash],
         ["eth_getTransactionByHash", hash],
@@ -267,6 +269,10 @@ export class ChainReader {
         ],
         [random.pickItem(["eth_coinbase", "eth_baseFee"])],
       ]);
+      if (random.drawBoolean(20)) {
+        void this.recorder.sendRequest(endpoint, "interlane_waitForOutcome", hash, { timeoutMs: 0 });
+        void this.recorder.sendRequest(endpoint, "debug_traceTransaction", hash, { tracer: "callTracer" });
+      }
       if (latestBlock && random.drawBoolean(10))
         await this.recorder.sendBatch(endpoint, this.createStateRequests(latestBlock.number));
     }

@@ -27,7 +27,9 @@ async function restartNodes(cluster: Cluster, nodes: Node[], disk: "current" | "
 
 /** Does not wait for backfills, so no rollup node may keep a history that the floor does not cover. */
 async function runStep(cluster: Cluster, step: Step, random: Random) {
-  const nodes = random.shuffleItems(cluster.getNodes(...(step === "validators" ? ["base"] : ["operator", "verifier"])));
+  const nodes = random.shuffleItems(
+    cluster.getNodes(...(step === "validators" ? ["base", "storage"] : ["operator", "verifier"])),
+  );
   for (const group of step === "all-rollup-nodes" ? [nodes] : nodes.map((node) => [node]))
     if (!(await restartNodes(cluster, group, "empty"))) return;
 }
@@ -93,7 +95,7 @@ async function readBackfilledBlocks(cluster: Cluster) {
 
 export function createRebuildScenarios(cluster: Cluster, random: Random, hasFloor: boolean) {
   const rebuildInOrder = (order: Step[]) => async () => {
-    const liars = ["base", "verifier"].map((role) => random.pickItem(cluster.getNodes(role)));
+    const liars = [cluster.getStorageNodes(), cluster.getNodes("verifier")].map((nodes) => random.pickItem(nodes));
     await freezeRollup(cluster, random.pickItem(cluster.chainIds.slice(1)), async () => {
       if (hasFloor) await waitForFloor(cluster);
       await runWithLiars(cluster, liars, async () => {

@@ -7,11 +7,18 @@ import { parseAbi, type Hex } from "viem";
 export const GATEWAY = "0x0000000000000000000000000000000000007786";
 export const GATEWAY_ABI = parseAbi([
   "function send(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload) payable returns (bytes32)",
+  "function sendWithReference(uint64 destination, address recipient, address asset, uint256 amount, uint64 deadlineMs, uint64 gasLimit, bytes payload, uint64 callbackGasLimit, bytes32 referenceId, uint64 expiryMs) payable returns (bytes32)",
+  "function sendPayouts((uint64 destination, address recipient, address asset, uint256 amount, bytes32 referenceId, uint64 expiryMs)[] payouts) payable",
   "event MessageQueued(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
   "event MessageExecuted(bytes32 indexed id, uint64 indexed peer, uint64 nonce, bool success)",
   "event MessageExpired(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
   "event MessageRefunded(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
   "event ValueReturned(bytes32 indexed id, uint64 indexed peer, uint64 nonce)",
+]);
+export const PAYMENT_ABI = parseAbi([
+  "event PaymentSent(bytes32 indexed id, address indexed sender, bytes32 indexed referenceId, uint64 peer, address recipient, address asset, uint256 amount)",
+  "event PaymentDelivered(bytes32 indexed id, address indexed recipient, bytes32 indexed referenceId, uint64 peer, address sender, address asset, uint256 amount)",
+  "event PaymentReturned(bytes32 indexed id, address indexed sender, bytes32 indexed referenceId, uint64 peer, address recipient, address asset, uint256 amount)",
 ]);
 export const ERROR_CODES = {
   transport: 0,
@@ -39,6 +46,11 @@ export const TARGET_GAS_PER_SECOND = 1_000_000_000;
 /** A recipient's constructor sets the storage slots from 1 to this one to their own numbers. Slot 0 counts calls. */
 export const FILLED_SLOT_COUNT = 512;
 
+/** The read replica that replays the archive, and so has every block. */
+export const ARCHIVE_REPLICA = "archive-replica";
+/** The record has one exchange for each transaction of such a call. */
+export const LIST_METHOD = "interlane_sendRawTransactions";
+
 export type Endpoint = { node: string; chainId: number; url: string };
 
 /** One request with its reply, or one subscription item. */
@@ -54,7 +66,7 @@ export type Exchange = {
   error?: { code: number; message: string; data?: any };
 };
 
-export const isSend = ({ method }: Exchange) => method.startsWith("eth_sendRawTransaction");
+export const isSend = ({ method }: Exchange) => method.startsWith("eth_sendRawTransaction") || method === LIST_METHOD;
 
 export type Setup = {
   type: "setup";
@@ -67,16 +79,19 @@ export type Setup = {
   retentionMs: number;
   minBaseFee: number;
   hasPayee: boolean;
+  /** Whether the network started on an earlier release. */
+  hasOldStart: boolean;
 };
+
+/** The size of the steps of all validators' clocks that last long enough to reach block time. */
+export const LASTING_STEP_SECONDS = 5;
 
 /**
  * `exit` is a stop that the run did not cause. `ordered` marks a batch that is never resent. `final-read` follows the
  * last fault and the last transaction. `rebuild` and `restart` are a node's own reactions to damaged data and to a refused
- * resource. `unassign` takes a rollup from a node. `backfilled` follows the end of all of a node's backfills.
+ * resource. `unassign` takes a rollup from a node. `backfilled` follows the end of all of a node's backfills. `snapshot` follows a node's
+ * load of one. No node runs an earlier release after `upgrade`.
  */
-/** The size of the steps of all validators' clocks that last long enough to reach block time. */
-export const LASTING_STEP_SECONDS = 5;
-
 export type Action =
   | "kill"
   | "terminate"
@@ -89,7 +104,9 @@ export type Action =
   | "damage"
   | "rebuild"
   | "restart"
+  | "assign"
   | "unassign"
+  | "snapshot"
   | "clock-step"
   | "clock-lead"
   | "upgrade"
@@ -109,7 +126,9 @@ export type Statistics = {
   stateReadCount: number;
   snapshotImportCount: number;
 };
-export type Entry = Setup | Exchange | RunEvent | Statistics;
+/** The result of `interlane audit` after the run. */
+export type Audit = { type: "audit"; source: "network" | "archive"; report?: any; error?: string };
+export type Entry = Setup | Exchange | RunEvent | Statistics | Audit;
 
 /** Unix time from a monotonic clock. */
 export const getTimeMs = () => performance.timeOrigin + performance.now();

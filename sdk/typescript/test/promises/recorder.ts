@@ -4,12 +4,22 @@ import { once } from "node:events";
 import { createWriteStream, type WriteStream } from "node:fs";
 import { setTimeout as sleep } from "node:timers/promises";
 import { getHttpRpcClient } from "viem/utils";
-import { ERROR_CODES, getTimeMs, type Action, type Endpoint, type Entry, type Exchange } from "./record.js";
+import {
+  ERROR_CODES,
+  getTimeMs,
+  LIST_METHOD,
+  type Action,
+  type Endpoint,
+  type Entry,
+  type Exchange,
+} from "./record.js";
 
 const REQUEST_TIMEOUT_MS = 4_000;
 const PROGRESS_TIMEOUT_MS = 90_000;
 
 export type Request = [method: string, ...params: unknown[]];
+
+const createCall = ([method, ...params]: Request, id: number) => ({ id, method, params });
 
 export class Recorder {
   private readonly file: WriteStream;
@@ -30,15 +40,20 @@ export class Recorder {
     await once(this.file.end(), "close");
   }
 
-  private async postRequests({ node, chainId, url }: Endpoint, requests: Request[], isBatch: boolean) {
-    const body = requests.map(([method, ...params], id) => ({ id, method, params }));
+  /** Posts `body`, and records each of `requests` with the answer that `selectReply` finds for its index. */
+  private async postRequests(
+    { node, chainId, url }: Endpoint,
+    body: any,
+    requests: Request[],
+    selectReply: (reply: any, index: number) => any,
+  ) {
     const startMs = getTimeMs();
-    const replies: any = await getHttpRpcClient(url)
-      .request({ body: isBatch ? body : body[0], timeout: REQUEST_TIMEOUT_MS })
+    const reply: any = await getHttpRpcClient(url)
+      .request({ body, timeout: REQUEST_TIMEOUT_MS })
       .catch(({ details }) => ({ error: { code: ERROR_CODES.transport, message: details } }));
     const endMs = getTimeMs();
-    return body.map(({ id, method, params }) => {
-      const { result, error } = Array.isArray(replies) ? replies.find((reply) => reply.id === id) : replies;
+    return requests.map(([method, ...params], index) => {
+      const { result, error } = reply.error ? reply : selectReply(reply, index);
       const exchange: Exchange = { type: "exchange", node, chainId, method, params, startMs, endMs, result, error };
       this.addEntry(exchange);
       return exchange;
@@ -46,11 +61,20 @@ export class Recorder {
   }
 
   sendBatch(endpoint: Endpoint, requests: Request[]): Promise<Exchange[]> {
-    return this.postRequests(endpoint, requests, true);
+    return this.postRequests(endpoint, requests.map(createCall), requests, (replies, index) =>
+      replies.find(({ id }: any) => id === index),
+    );
+  }
+
+  sendTransactionList(endpoint: Endpoint, transactions: string[]): Promise<Exchange[]> {
+    const requests = transactions.map((raw): Request => [LIST_METHOD, raw]);
+    return this.postRequests(endpoint, createCall([LIST_METHOD, transactions], 0), requests, ({ result }, index) =>
+      typeof result[index] === "string" ? { result: result[index] } : { error: result[index] },
+    );
   }
 
   async sendRequest(endpoint: Endpoint, ...request: Request): Promise<Exchange> {
-    return (await this.postRequests(endpoint, [request], false))[0];
+    return (await this.postRequests(endpoint, createCall(request, 0), [request], (reply) => reply))[0];
   }
 
   waitForTask(subject: string, task: Promise<void>): Promise<boolean> {
