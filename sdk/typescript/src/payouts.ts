@@ -29,6 +29,7 @@ import { isReservedAddress, parseAddress } from "./text.js";
 const BATCH_LENGTHS = [128, 128, 12, 1];
 const MAX_CONCURRENT_REQUESTS = 8;
 const REFERENCES_PER_QUERY = 500;
+const LATE_ERROR = "it has expired by the local clock, but not by the time of the source's finalized blocks";
 const MAX_LIFETIME_MS = 30 * 86_400_000;
 const [QUEUED_TOPIC, SENT_TOPIC] = (["MessageQueued", "PaymentSent"] as const).map((name) =>
   toEventSelector(getAbiItem({ abi: gatewayAbi, name })),
@@ -145,6 +146,10 @@ export class PayoutRun {
     return [...this.#results.keys()].filter((index) => this.#results[index].status === "refused");
   }
 
+  #isLate(index: number): boolean {
+    return this.#rows[index].expiryMs <= Date.now();
+  }
+
   async #parseRows(): Promise<void> {
     const assets = new Map<string, Address>();
     for (const [index, { asset = zeroAddress, amount, ...payout }] of this.parameters.payouts.entries()) {
@@ -174,17 +179,23 @@ export class PayoutRun {
   /** Gives a result to each unsent payout whose reference is used or has expired. */
   async #findEarlierPayments(): Promise<void> {
     const [{ endpoints, chainId }, hashes] = [this.#resolver, new Set<Hash>()];
+    // Only the time of the finalized block that lacks a reference shows that no later block can use it.
+    let [block, blockTimeMs] = ["latest", 0];
+    if (this.#listUnsent().some((index) => this.#isLate(index))) {
+      block = await fetchAgreedResult(endpoints, "eth_blockNumber");
+      blockTimeMs = 1000 * (await fetchAgreedResult(endpoints, "eth_getHeaderByNumber", [block])).timestamp;
+    }
     for (const indexes of splitList(this.#listUnsent(), REFERENCES_PER_QUERY)) {
       const query = { abi: gatewayAbi, functionName: "getReferenceExpiries" } as const;
       const data = encodeFunctionData({
         ...query,
         args: [this.#address, indexes.map((index) => this.#rows[index].referenceId)],
       });
-      const output = await fetchAgreedResult(endpoints, "eth_call", [{ to: gatewayAddress, data }, "latest"]);
+      const output = await fetchAgreedResult(endpoints, "eth_call", [{ to: gatewayAddress, data }, block]);
       const references: Hash[] = [];
       for (const [offset, storedMs] of decodeFunctionResult({ ...query, data: output }).entries()) {
         const { expiryMs, referenceId } = this.#rows[indexes[offset]];
-        if (storedMs === 0n && expiryMs > Date.now()) continue;
+        if (storedMs === 0n && expiryMs > blockTimeMs) continue;
         this.#results[indexes[offset]] = { status: storedMs > 0n ? "used" : "expired", isEarlier: storedMs > 0n };
         references.push(referenceId);
       }
@@ -192,7 +203,9 @@ export class PayoutRun {
       const answers = await endpoints.query<{ transactionHash: Hash }[]>({
         subject: "eth_getLogs",
         fetchReply: async ({ request }) => {
-          const fromBlock = numberToHex((await request("interlane_getNodeStatus")).earliestBlock);
+          const { earliestBlock } = await request("interlane_getNodeStatus");
+          // A chain without transactions has no block 1.
+          const fromBlock = numberToHex(earliestBlock > 1 ? earliestBlock : 0);
           const topics = [SENT_TOPIC, null, pad(this.#address), references];
           return (await request("eth_getLogs", [{ address: gatewayAddress, fromBlock, topics }])).slice(
             0,
@@ -213,7 +226,8 @@ export class PayoutRun {
   /** Throws unless the sender can afford the amounts of all unsent payouts. */
   async #checkBalances(): Promise<void> {
     const totals = new Map<Address, bigint>();
-    for (const { asset, amount } of this.#listUnsent().map((index) => this.#rows[index])) {
+    for (const index of this.#listUnsent().filter((index) => !this.#isLate(index))) {
+      const { asset, amount } = this.#rows[index];
       totals.set(asset, (totals.get(asset) ?? 0n) + amount);
     }
     for (const [asset, total] of totals) {
@@ -230,11 +244,15 @@ export class PayoutRun {
   /** Sends the unsent payouts. A batch has one destination, so that a frozen or costly one affects no other. */
   async #sendBatches(batchLength: number): Promise<void> {
     const { priorityFee, timeoutMs, signal } = this.parameters;
-    const unsent = this.#listUnsent();
+    const [unsent, late]: number[][] = [[], []];
+    for (const index of this.#listUnsent()) (this.#isLate(index) ? late : unsent).push(index);
+    for (const index of late) this.#results[index].error = new Error(LATE_ERROR);
     const selectGroup = (destination: bigint) =>
       unsent.filter((index) => this.#rows[index].destination === destination);
     const destinations = new Set(unsent.map((index) => this.#rows[index].destination));
     const batches = [...destinations].flatMap((destination) => splitList(selectGroup(destination), batchLength));
+    // A block that is not final may have paid a late payout. An empty batch makes the source finalize a later one.
+    if (late.length > 0) batches.push([]);
     await runConcurrently(batches, async (indexes) => {
       const rows = indexes.map((index) => this.#rows[index]);
       const value = rows.reduce((sum, { asset, amount }) => sum + (asset === zeroAddress ? amount : 0n), 0n);

@@ -6,8 +6,15 @@ import { once } from "node:events";
 import { mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
-import { formatUnits, toHex, type Address } from "viem";
-import { gatewayAbi, gatewayAddress, interlaneActions, type Payout, type PayoutResult } from "../src/index.js";
+import { formatUnits, toHex, zeroAddress, type Address } from "viem";
+import {
+  deriveReference,
+  gatewayAbi,
+  gatewayAddress,
+  interlaneActions,
+  type Payout,
+  type PayoutResult,
+} from "../src/index.js";
 import { interlaneBinary, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
 import { createWallet } from "./support/wallet.js";
 
@@ -81,6 +88,12 @@ async function checkPaidOnce(payouts: Payout[]) {
   );
 }
 
+test("an expired list is reported as such on a chain without a block", async () => {
+  const payouts = [{ ...createPayouts(toHex(0x9001, { size: 20 }), 1)[0], expiryMs: 1_000 }];
+  assert.deepEqual(listStatuses(await wallet.sendPayouts({ payouts })), ["expired"]);
+  assert.deepEqual(listStatuses((await runCommand(formatCsv(payouts))).results), ["expired"]);
+});
+
 test("a killed command, a rerun and the SDK together pay each row once", async () => {
   const payouts = createPayouts(toHex(0xa001, { size: 20 }), 3000);
   const child = spawn(interlaneBinary, commandArguments, prepareMachine(formatCsv(payouts)));
@@ -147,5 +160,33 @@ test("without a relayer, rows stay sent, and a rerun proves their outcome", asyn
   await waitUntil("the sends", isSent);
   signalRole("relayer", "SIGCONT");
   assert.deepEqual(listStatuses(await wallet.sendPayouts({ payouts })), ["paid", "paid"]);
+  await checkPaidOnce(payouts);
+});
+
+test("a row is not called expired while a block that is not final has paid it", async (context) => {
+  const [payout] = createPayouts(toHex(0xe001, { size: 20 }), 1);
+  const verifiers = network.nodes.filter(({ role }) => role === "verifier").slice(1);
+  const signalVerifiers = (signal: string) => verifiers.forEach(({ pid }) => process.kill(pid, signal));
+  signalVerifiers("SIGSTOP");
+  context.after(() => signalVerifiers("SIGCONT"));
+  const { recipient, amount, reference } = payout;
+  const row = { destination: BigInt(source.chainId), recipient, asset: zeroAddress, amount };
+  await wallet.writeContract({
+    address: gatewayAddress,
+    abi: gatewayAbi,
+    functionName: "sendPayouts",
+    args: [[{ ...row, referenceId: deriveReference(reference), expiryMs: BigInt(expiryMs) }]],
+    value: amount,
+  });
+  // For the clients, this equals an expiry that has passed since the send.
+  const payouts = [{ ...payout, expiryMs: Date.now() }];
+  const [command] = await Promise.all([
+    runCommand(formatCsv(payouts), "--timeout", "2s"),
+    assert.rejects(wallet.sendPayouts({ payouts, timeoutMs: 2_000 })),
+  ]);
+  assert.deepEqual(command.results, []);
+  assert.notEqual(command.code, 0);
+  signalVerifiers("SIGCONT");
+  assert.deepEqual(listStatuses(await wallet.sendPayouts({ payouts })), ["paid"]);
   await checkPaidOnce(payouts);
 });

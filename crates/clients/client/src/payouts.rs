@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use alloy_primitives::{U64, U256, keccak256};
+use alloy_primitives::{Bytes, U64, U256, keccak256};
 use alloy_sol_types::{SolCall, SolEvent};
 use futures::{StreamExt, TryStreamExt, stream};
 use interlane_execution::Wallet;
@@ -16,12 +16,13 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::client::{LastFailure, get_unix_time};
-use crate::{Client, ClientError, Outcome, Route, TransactionReceipt, TransactionRequest};
+use crate::{Client, ClientError, InvalidAnswer, Outcome, Route, TransactionReceipt, TransactionRequest};
 
 /// The payouts in one transaction, in each attempt. A transaction fails as a whole, so later attempts isolate the cause.
 const BATCH_LENGTHS: [usize; 4] = [128, 128, 12, 1];
 const MAX_CONCURRENT_REQUESTS: usize = 16;
 const REFERENCES_PER_QUERY: usize = 500;
+const LATE_ERROR: &str = "it has expired by the local clock, but not by the time of the source's finalized blocks";
 
 /// A plain payment without a deadline. Its destination may be its source.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +57,7 @@ pub enum PayoutStatus {
     Used,
     /// An earlier payment with another destination, recipient, asset or amount has used its reference.
     Conflict,
-    /// It has expired, and no block that the nodes hold has paid it.
+    /// It has expired by the time of a finalized block, and no block that the nodes hold has paid it.
     Expired,
     /// The source has not accepted it. A later run may.
     #[default]
@@ -138,6 +139,40 @@ impl Client {
         Ok(indexes)
     }
 
+    /// Returns, for each of `payouts`, whether its reference is used or has expired as of one finalized block.
+    async fn fetch_closed_statuses(
+        &self,
+        chain: ChainId,
+        sender: Address,
+        payouts: &[Payout],
+    ) -> Result<Vec<Option<PayoutStatus>>, ClientError> {
+        #[derive(Deserialize)]
+        struct Header {
+            number: U64,
+            timestamp: U64,
+        }
+        type Query = IGateway::getReferenceExpiriesCall;
+        let query = Query { sender, referenceIds: payouts.iter().map(|payout| payout.reference).collect() };
+        let request = &json!({ "to": GATEWAY_ADDRESS, "input": Bytes::from(query.abi_encode()) });
+        let fetch_statuses = |rpc: HttpClient| async move {
+            let Header { number, timestamp } = rpc.request("eth_getHeaderByNumber", ["latest"]).await?;
+            let output: Bytes = rpc.request("eth_call", (request, number)).await?;
+            let expiries_ms = Query::abi_decode_returns(&output).ok().filter(|list| list.len() == payouts.len());
+            let expected = format!("{} expiries", payouts.len());
+            let expiries_ms = expiries_ms.ok_or_else(|| InvalidAnswer::Mismatch {
+                field: "output",
+                expected,
+                actual: output.to_string(),
+            })?;
+            let find_status = |(payout, stored_ms): (&Payout, u64)| match stored_ms {
+                0 => (payout.expiry_ms.div_ceil(1000) <= timestamp.to()).then_some(PayoutStatus::Expired),
+                _ => Some(PayoutStatus::Used),
+            };
+            Ok(payouts.iter().zip(expiries_ms).map(find_status).collect())
+        };
+        self.get_endpoints(chain)?.fetch_agreed_answer(fetch_statuses).await
+    }
+
     /// Returns the hashes of the transactions in which any endpoint says that `sender` has used one of `references`.
     async fn search_references(
         &self,
@@ -152,7 +187,9 @@ impl Client {
         }
         let topics = &json!([PaymentSent::SIGNATURE_HASH, null, sender.into_word(), references]);
         let fetch_logs = |rpc: HttpClient| async move {
-            let first_block = U64::from(rpc.get_node_status().await?.earliest_block);
+            // A chain without transactions has no block 1.
+            let first_block =
+                U64::from(Some(rpc.get_node_status().await?.earliest_block).filter(|&number| number > 1).unwrap_or(0));
             let filter = json!({ "address": GATEWAY_ADDRESS, "fromBlock": first_block, "topics": topics });
             Ok(rpc.request::<Vec<Log>, _>("eth_getLogs", [filter]).await?)
         };
@@ -171,19 +208,23 @@ impl<F: FnMut(&[PayoutResult])> PayoutRun<'_, F> {
         (0..self.results.len()).filter(|&index| self.results[index].status == PayoutStatus::Refused).collect()
     }
 
+    /// Returns the unsent payouts that have not expired by the local clock, and the others.
+    fn split_unsent(&self) -> (Vec<usize>, Vec<usize>) {
+        let now_ms = get_unix_time().as_millis() as u64;
+        self.list_unsent().into_iter().partition(|&index| self.payouts[index].expiry_ms > now_ms)
+    }
+
     /// Gives a result to each unsent payout whose reference is used or has expired.
     async fn find_earlier_payments(&mut self) -> Result<(), ClientError> {
         let (client, source, sender) = (self.client, self.source, self.sender);
-        let (now_ms, mut hashes) = (get_unix_time().as_millis() as u64, BTreeSet::new());
+        let mut hashes = BTreeSet::new();
         for indexes in self.list_unsent().chunks(REFERENCES_PER_QUERY) {
-            let references = Vec::from_iter(indexes.iter().map(|&index| self.payouts[index].reference));
-            let query = IGateway::getReferenceExpiriesCall { sender, referenceIds: references };
+            let payouts = Vec::from_iter(indexes.iter().map(|&index| self.payouts[index]));
             let mut closed_references = Vec::new();
-            for (&index, stored_ms) in indexes.iter().zip(client.query_contract(source, GATEWAY_ADDRESS, query).await?)
-            {
-                if stored_ms > 0 || self.payouts[index].expiry_ms <= now_ms {
-                    let status = if stored_ms > 0 { PayoutStatus::Used } else { PayoutStatus::Expired };
-                    self.results[index] = PayoutResult { status, is_earlier: stored_ms > 0, ..PayoutResult::default() };
+            for (&index, status) in indexes.iter().zip(client.fetch_closed_statuses(source, sender, &payouts).await?) {
+                if let Some(status) = status {
+                    let is_earlier = status == PayoutStatus::Used;
+                    self.results[index] = PayoutResult { status, is_earlier, ..PayoutResult::default() };
                     closed_references.push(self.payouts[index].reference);
                 }
             }
@@ -202,7 +243,7 @@ impl<F: FnMut(&[PayoutResult])> PayoutRun<'_, F> {
     /// Fails unless the sender can afford the amounts of all unsent payouts.
     async fn check_balances(&self) -> Result<(), ClientError> {
         let mut totals = BTreeMap::<Address, Amount>::new();
-        for &Payout { asset, amount, .. } in self.list_unsent().into_iter().map(|index| &self.payouts[index]) {
+        for &Payout { asset, amount, .. } in self.split_unsent().0.into_iter().map(|index| &self.payouts[index]) {
             let total = totals.entry(asset).or_default();
             *total = total.saturating_add(amount);
         }
@@ -217,14 +258,18 @@ impl<F: FnMut(&[PayoutResult])> PayoutRun<'_, F> {
 
     /// Sends the unsent payouts. A batch has one destination, so that a frozen or costly one affects no other.
     async fn send_batches(&mut self, wallet: &Wallet, batch_length: usize) -> Result<(), ClientError> {
-        let (client, source, payouts, mut indexes) = (self.client, self.source, self.payouts, self.list_unsent());
+        let (client, source, payouts) = (self.client, self.source, self.payouts);
+        let (mut indexes, late_indexes) = self.split_unsent();
+        late_indexes.iter().for_each(|&index| self.results[index].error = Some(LATE_ERROR.into()));
         indexes.sort_by_key(|&index| payouts[index].destination);
         let groups = indexes.chunk_by(|&left, &right| payouts[left].destination == payouts[right].destination);
         let send_batch = async |indexes: Vec<usize>| {
             let request = build_request(source, indexes.iter().map(|&index| &payouts[index]));
             (indexes, client.send_transaction(wallet, &request, Route::Sequencer, |_| {}).await)
         };
-        let batches = Vec::from_iter(groups.flat_map(|group| group.chunks(batch_length)).map(<[usize]>::to_vec));
+        let mut batches = Vec::from_iter(groups.flat_map(|group| group.chunks(batch_length)).map(<[usize]>::to_vec));
+        // A block that is not final may have paid a late payout. An empty batch makes the source finalize a later one.
+        batches.extend((!late_indexes.is_empty()).then(Vec::new));
         let mut results = stream::iter(batches).map(send_batch).buffer_unordered(MAX_CONCURRENT_REQUESTS);
         while let Some((indexes, result)) = results.next().await {
             let error = match result {
