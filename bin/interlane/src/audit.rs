@@ -172,6 +172,11 @@ fn print_report(report: &AuditReport) {
             println!("The earlier history is not audited, but the supply adds up at height {start_height}.");
         }
     }
+    for chain in &report.abandoned_chains {
+        println!(
+            "Chain {chain} and its channels are not audited: its history is abandoned. Its funds count as escrow."
+        );
+    }
     println!("Re-executed {transaction_count} transactions in {block_count} blocks of {chain_count} chains.");
     println!("Messages: {sent} sent, {executed} executed, {returned} returned, {refunded} refunded, {open} open.");
     println!("Supply, in each asset's smallest unit:");

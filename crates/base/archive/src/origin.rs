@@ -11,8 +11,8 @@ use futures::{FutureExt, StreamExt, TryStreamExt};
 use interlane_follower::{BaseClient, FeedError, LightClient, VerificationError};
 use interlane_network::{MAX_RESPONSE_BYTES, Network};
 use interlane_primitives::{
-    Bytes, ChainIndex, Feature, FinalityProof, Hashable, Header, Height, HistoryTable, NodeGroup, NodeId, Registry,
-    SETTLEMENT_SNAPSHOT_INTERVAL, SnapshotId, hash_settlement_snapshot, hash_value,
+    Bytes, ChainId, ChainIndex, Feature, FinalityProof, Hashable, Header, Height, HistoryTable, NodeGroup, NodeId,
+    Registry, SETTLEMENT_SNAPSHOT_INTERVAL, SnapshotId, hash_settlement_snapshot, hash_value,
 };
 use interlane_settlement::Settlement;
 use interlane_snapshot::{
@@ -53,6 +53,7 @@ struct VerifiedIndex {
     settlement: Settlement,
     headers: Vec<Header>,
     snapshots: Vec<Option<Arc<VerifiedManifest>>>,
+    abandoned_chains: Vec<ChainId>,
 }
 
 #[derive(Clone)]
@@ -200,9 +201,14 @@ impl Origin {
         &self.index.headers
     }
 
-    /// Returns the snapshot of `chain`. Without one, its inputs start at its genesis.
+    /// Returns the snapshot of `chain`. Without one, its inputs start at its genesis, unless it is abandoned.
     pub fn find_snapshot(&self, chain: ChainIndex) -> Option<&Arc<VerifiedManifest>> {
         self.index.snapshots.get(usize::from(chain.0))?.as_ref()
+    }
+
+    /// Returns the rollups that have neither a snapshot nor their first inputs, and so no state at the origin.
+    pub fn list_abandoned_chains(&self) -> &[ChainId] {
+        &self.index.abandoned_chains
     }
 
     /// Returns the verified items of the snapshot of `chain`, if it has one.
@@ -334,5 +340,10 @@ fn verify_index(light_client: &LightClient, bytes: Bytes) -> Result<VerifiedInde
             .ok_or_else(|| describe_malformed(format!("wrong snapshot of chain index {chain}")))
     };
     let snapshots = (0..).map(ChainIndex).zip(snapshots).map(verify_snapshot).collect::<Result<_, _>>()?;
-    Ok(VerifiedIndex { bytes, settlement, headers, snapshots })
+    let is_abandoned = |&(chain, _): &_| {
+        let table = &history.history;
+        find_snapshot(table, chain, height).is_none() && table.get_origin_number(chain) > 0
+    };
+    let abandoned_chains = settlement.registry().iter_chains().filter(is_abandoned).map(|(_, spec)| spec.id).collect();
+    Ok(VerifiedIndex { bytes, settlement, headers, snapshots, abandoned_chains })
 }

@@ -37,13 +37,14 @@ pub struct PinnedInputs {
 }
 
 impl Origin {
-    /// Opens the inputs of `chain`, which exists at the origin. It performs no I/O.
+    /// Opens the inputs of `chain`, which exists at the origin. An abandoned chain has none. It performs no I/O.
     pub fn open_inputs(&self, chain: ChainIndex) -> PinnedInputs {
         let (settlement, snapshot) = (self.settlement(), self.find_snapshot(chain));
         let genesis =
             ChainRecord::from_genesis(settlement.network_id(), &settlement.registry().chains[usize::from(chain.0)]);
-        let position = snapshot.map_or(genesis.input, |manifest| manifest.header().input_cursor());
         let last = settlement.get_record(chain).expect("the chain exists").input;
+        let first = if self.list_abandoned_chains().contains(&genesis.commitment.chain) { last } else { genesis.input };
+        let position = snapshot.map_or(first, |manifest| manifest.header().input_cursor());
         PinnedInputs { origin: self.clone(), chain, position, anchor_height: None, last, reader: None }
     }
 }

@@ -1,13 +1,14 @@
 //! Re-executes the committed blocks of one chain.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use interlane_archive::list_batches;
 use interlane_execution::{ChainBlock, ChainState, ExecutedBlock, ExecutionError, Origin, PreparedBatch, StateChanges};
-use interlane_primitives::{Batch, BatchInfo, BlockInput, Commitment, Height, NetworkId};
+use interlane_primitives::{Amount, AssetIndex, Batch, BatchInfo, BlockInput, ChainId, Commitment, Height, NetworkId};
 use interlane_wire::base::ChainUpdate;
+use rayon::prelude::*;
 
 use crate::error::ensure_promise;
 use crate::headers::FinalizedBase;
@@ -41,6 +42,14 @@ struct ExecutedUpdate {
 }
 
 pub(crate) type UpdateResult = Result<Vec<(Arc<ChainBlock>, BlockEffects)>, AuditError>;
+
+/// Returns the sum of each asset's balances on each of `chains`, and no sums for the `abandoned_chains`.
+pub(crate) fn scan_balances(chains: &[ChainReplay], abandoned_chains: &[ChainId]) -> Vec<BTreeMap<AssetIndex, Amount>> {
+    let sum_balances = |ChainReplay { state, .. }: &ChainReplay| {
+        if abandoned_chains.contains(&state.header().chain) { BTreeMap::new() } else { state.sum_balances() }
+    };
+    chains.par_iter().map(sum_balances).collect()
+}
 
 impl ChainReplay {
     pub fn new(state: ChainState) -> Self {

@@ -24,6 +24,8 @@ pub struct PromiseChecker {
     counts: MessageCounts,
     pub(crate) supply: SupplyChecker,
     pub(crate) excluded_chains: BTreeSet<ChainId>,
+    /// The excluded chains whose balances are unknown.
+    pub(crate) abandoned_chains: Vec<ChainId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize, derive_more::Display)]
@@ -47,8 +49,16 @@ struct ChannelModel {
 impl PromiseChecker {
     /// Starts at height 0 of the network with `genesis_registry`.
     pub fn new(network_id: NetworkId, genesis_registry: &Registry) -> Self {
-        let (channels, counts, excluded_chains) = Default::default();
-        Self { network_id, height: 0, channels, counts, excluded_chains, supply: SupplyChecker::new(genesis_registry) }
+        let (channels, counts, excluded_chains, abandoned_chains) = Default::default();
+        Self {
+            network_id,
+            height: 0,
+            channels,
+            counts,
+            excluded_chains,
+            abandoned_chains,
+            supply: SupplyChecker::new(genesis_registry),
+        }
     }
 
     /// Moves a new checker to `height`. There each channel has consumed what the `records` of its destination say, and the

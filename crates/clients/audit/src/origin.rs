@@ -11,9 +11,8 @@ use interlane_follower::LightClient;
 use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, QueueEntries, QueueId, QueueKind};
 use interlane_runtime::Runtime;
 use interlane_snapshot::{Import, SnapshotError};
-use rayon::prelude::*;
 
-use crate::chain::ChainReplay;
+use crate::chain::{ChainReplay, scan_balances};
 use crate::checkpoint::{AuditStore, read_chain};
 use crate::error::ensure_promise;
 use crate::headers::FinalizedBase;
@@ -108,19 +107,26 @@ impl Start {
 
     fn finish(mut self, light_client: &LightClient) -> Result<Replayer, Violation> {
         let (height, network_id) = (self.origin.height(), light_client.network_id());
-        for (chain, record) in self.chains.iter_mut().zip(&self.base.state.records) {
+        let abandoned_chains = self.origin.list_abandoned_chains().to_vec();
+        let chains = self.chains.iter_mut().zip(&self.base.state.records);
+        for (chain, record) in chains.filter(|(_, record)| !abandoned_chains.contains(&record.commitment.chain)) {
             let (expected, actual) = (chain.state.compute_report().commitment, record.commitment);
             ensure_promise!(expected == actual, CorrectCommitment, height, "expected {expected:?}, actual {actual:?}");
             (chain.start_number, chain.transaction_count) = (actual.block_number, 0);
         }
         let entries = self.take_open_entries()?;
-        let sums: Vec<_> = self.chains.par_iter().map(|chain| chain.state.sum_balances()).collect();
+        let sums = scan_balances(&self.chains, &abandoned_chains);
         let escrow = self.check_balances(&sums, &entries)?;
 
         let genesis_registry = light_client.get_genesis_state(&interlane_wire::base::ChainFilter::All).registry;
         let mut checker = PromiseChecker::new(network_id, &genesis_registry);
         checker.supply.issue_assets(&self.base.state.registry, self.chains[0].state.header().asset_count);
         checker.supply.start_at(&sums, &escrow);
+        if !abandoned_chains.is_empty() {
+            checker.supply.add_remainder_to_escrow();
+        }
+        checker.excluded_chains.extend(&abandoned_chains);
+        checker.abandoned_chains = abandoned_chains;
         checker.supply.check_equations(height)?;
         let records = self.chains.iter().flat_map(|chain| {
             chain.state.channels().iter_records().map(|(_, record)| (chain.state.header().chain, record))
@@ -140,6 +146,11 @@ impl Start {
                 consumed_counts.extend(counts.map(|(kind, count)| (QueueId { producer, consumer, kind }, count)));
             }
         }
+        let abandoned_chains = self.origin.list_abandoned_chains();
+        let is_audited =
+            |queue: &QueueId| [queue.producer, queue.consumer].iter().all(|end| !abandoned_chains.contains(end));
+        consumed_counts.retain(|queue, _| is_audited(queue));
+        self.queues.retain(|queue, _| is_audited(queue));
         for (queue, &count) in &consumed_counts {
             let end = self.queues.get(queue).map_or(0, |(start, entries)| start + entries.len() as u64);
             ensure_promise!(count <= end, ProvedOnce, height, "{count} entries of the {queue} are consumed, of {end}");
@@ -191,13 +202,15 @@ impl Start {
                     .for_each(|entry| add_value(queue.consumer, entry.terms.is_some(), entry.asset, entry.amount)),
             }
         }
+        // A balance also covers the open entries of abandoned chains, which are unknown.
+        let has_unknown_entries = !self.origin.list_abandoned_chains().is_empty();
         for (index, spec) in registry.iter_chains() {
             for (&asset, &actual) in
                 held[&spec.id].iter().filter(|(asset, _)| usize::from(asset.0) < registry.assets.len())
             {
                 let expected = self.origin.settlement().get_balance(index, asset);
                 ensure_promise!(
-                    actual == expected,
+                    actual == expected || (has_unknown_entries && actual < expected),
                     Supply,
                     self.origin.height(),
                     "asset {asset}: the supply of chain {} and the open entries to it are {actual}, but its balance is {expected}",

@@ -11,7 +11,7 @@ use interlane_primitives::{
 };
 use rayon::prelude::*;
 
-use crate::chain::ChainReplay;
+use crate::chain::{ChainReplay, scan_balances};
 use crate::checkpoint::AuditStore;
 use crate::error::ensure_promise;
 use crate::headers::FinalizedBase;
@@ -150,12 +150,13 @@ impl Replayer {
 
     /// Sums every balance of every chain, compares the sums with the tracked supply, and summarizes the audit.
     pub fn compute_report(&self) -> Result<AuditReport, Violation> {
-        let sums: Vec<_> = self.chains.par_iter().map(|chain| chain.state.sum_balances()).collect();
+        let sums = scan_balances(&self.chains, &self.checker.abandoned_chains);
         self.checker.supply.check_scanned_sums(self.height(), &sums)?;
         Ok(AuditReport {
             start_height: self.start_height,
             finalized_height: self.height(),
             chain_count: self.chains.len(),
+            abandoned_chains: self.checker.abandoned_chains.clone(),
             block_count: self.chains.iter().map(|chain| chain.state.header().number - chain.start_number).sum(),
             transaction_count: self.count_transactions(),
             messages: self.checker.count_messages(),

@@ -1,7 +1,7 @@
 //! The summary of an audit that found no violation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::Height;
+use interlane_primitives::{ChainId, Height};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -13,6 +13,8 @@ pub struct AuditReport {
     pub start_height: Height,
     pub finalized_height: Height,
     pub chain_count: usize,
+    /// The rollups without a state at the start. Their channels are not audited, and their funds count as escrow.
+    pub abandoned_chains: Vec<ChainId>,
     /// The blocks of all chains that were committed after the start.
     pub block_count: u64,
     pub transaction_count: u64,

@@ -57,6 +57,13 @@ impl SupplyChecker {
         }
     }
 
+    /// Counts as escrow all that is issued, and neither in a scanned state nor in escrow yet.
+    pub fn add_remainder_to_escrow(&mut self) {
+        for supply in self.assets.values_mut() {
+            supply.escrow = supply.escrow.max(supply.deposits.saturating_sub(supply.rollup_balances));
+        }
+    }
+
     /// Returns the amount of each asset that the ledger has newly issued.
     pub fn issue_assets(&mut self, registry: &Registry, asset_count: u16) -> Vec<(AssetIndex, Amount)> {
         let mut issued = Vec::new();

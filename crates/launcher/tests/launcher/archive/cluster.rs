@@ -101,10 +101,12 @@ impl Cluster {
         self.nodes.insert(host.into(), Services::start(&setup).await.unwrap());
     }
 
-    /// Keeps the storage nodes from learning of any further snapshot.
-    pub fn stop_snapshots(&self) {
+    /// Keeps the storage nodes from learning of any further snapshot of the chains that `is_selected` accepts.
+    pub fn stop_snapshots(&self, is_selected: fn(ChainId) -> bool) {
         for (_, network) in self.networks.iter().filter(|(role, _)| *role == Role::Base) {
-            network.intercept_requests::<GetManifest>(Direction::Outgoing, |_, _| None);
+            network.intercept_requests::<GetManifest>(Direction::Outgoing, move |_, request| {
+                (!is_selected(request.chain)).then_some(request)
+            });
         }
     }
 

@@ -7,8 +7,12 @@ use interlane_audit::{AuditConfig, AuditError, AuditReport, AuditStart};
 use interlane_follower::BaseClient;
 use interlane_launcher::Settings;
 use interlane_network::Network;
-use interlane_primitives::{Genesis, Height, HistoryPolicy, NodeKey};
+use interlane_primitives::{
+    ApprovedChange, Genesis, Hashable, Height, HistoryPolicy, NodeKey, RegistryChange, RegistryOperation,
+    RulesActivation, RulesSchedule, RulesVersion,
+};
 use interlane_rpc_types::Role;
+use interlane_wire::base::PostChange;
 
 use super::cluster::{ARCHIVER, Cluster, DESTINATION, SOURCE, create_archiver_key, run_cluster};
 use super::store::{StoreFault, TestStore, get_segment_path};
@@ -49,6 +53,16 @@ impl Cluster {
     async fn assert_floor_waits(&self, height: Height) {
         self.wait_until(|cluster| cluster.get_finalized_height() > height + 2 * STEP + 64).await;
         assert!(self.get_floor_height() <= height, "the floor is at {}, above {height}", self.get_floor_height());
+    }
+
+    /// Posts `operations` as change `sequence`, with the signatures of all governors, and after the first of all validators.
+    async fn post_change(&self, sequence: u64, operations: Vec<RegistryOperation>) {
+        let (change, keys) = (RegistryChange { sequence, operations }, &self.keys);
+        let signers = keys.governors.iter().chain(if sequence > 0 { &keys.validators[..] } else { &[] });
+        let signatures = signers.map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
+        let request = PostChange(ApprovedChange { change, signatures });
+        let network = Network::from_genesis(self.simulation.runtime(), &keys.genesis, None);
+        network.call(keys.validators[0].id(), &request, Duration::from_secs(1)).await.unwrap();
     }
 
     async fn run_audit(&self, host: &str, config: AuditConfig) -> Result<AuditReport, AuditError> {
@@ -156,7 +170,7 @@ fn an_archive_with_a_pruned_gap_stops_the_floor_until_a_new_one_starts_there() {
 fn an_origin_has_the_inputs_after_an_older_snapshot_and_is_repaired_and_copied() {
     run_cluster(set_retention, async |mut cluster| {
         cluster.run_payments(15).await;
-        cluster.stop_snapshots();
+        cluster.stop_snapshots(|_| true);
         cluster.simulation.kill_process("relayer-0");
         for _ in 0..20 {
             cluster.submit_payment(Vec::new()).await;
@@ -195,5 +209,43 @@ fn an_origin_has_the_inputs_after_an_older_snapshot_and_is_repaired_and_copied()
         }
         cluster.start_replica(&copy).await;
         assert!(cluster.count_replica_receipts().await.iter().all(|&count| count >= 25));
+    });
+}
+
+#[test]
+fn an_archive_and_an_audit_start_without_an_abandoned_rollup() {
+    let start_on_old_rules = |genesis: &mut Genesis, settings: &mut Settings| {
+        (genesis.registry.rules, settings.retention_ms) =
+            (RulesSchedule::from_genesis_version(RulesVersion::V3), Some(1_000));
+    };
+    run_cluster(start_on_old_rules, async |mut cluster| {
+        cluster.stop_snapshots(|chain| chain == SOURCE);
+        cluster.run_payments(2).await;
+        cluster.simulation.kill_process("relayer-0");
+        cluster.submit_payment(Vec::new()).await;
+        let activation = RulesActivation { version: RulesVersion::NEWEST, height: 0, limits: None };
+        cluster.post_change(0, vec![RegistryOperation::ActivateRules(activation)]).await;
+        cluster.wait_until(|cluster| cluster.get_finalized_height() > STEP).await;
+        let policy = HistoryPolicy { retention_ms: Some(1), snapshot_interval_ms: 1, ..Default::default() };
+        let operations = vec![
+            RegistryOperation::FreezeChain(SOURCE),
+            RegistryOperation::AbandonHistory(SOURCE),
+            RegistryOperation::SetHistoryPolicy(policy),
+        ];
+        cluster.post_change(1, operations).await;
+        cluster.wait_for_floor(2 * STEP).await;
+
+        cluster.start_archiver().await;
+        cluster.wait_for_export().await;
+        let config = AuditConfig { archives: vec![cluster.store.to_location()], ..AuditConfig::default() };
+        let report = cluster.run_audit("auditor", config.clone()).await.unwrap();
+        assert_eq!(report.abandoned_chains, [SOURCE]);
+        // The destination receives the last payment of the abandoned rollup, and the audit resumes.
+        cluster.start_node("relayer-0", Role::Relayer, NodeKey::from_secret([201; 32]), Settings::default()).await;
+        cluster.run_payments(0).await;
+        let resumed = cluster.run_audit("auditor", config).await.unwrap();
+        assert_eq!((resumed.start_height, resumed.abandoned_chains), (report.start_height, vec![SOURCE]));
+        let [before, after] = [&report.assets[0], &resumed.assets[0]];
+        assert!(after.rollup_balances > before.rollup_balances && before.escrow > 1 << 59, "{before:?}, {after:?}");
     });
 }
