@@ -77,7 +77,7 @@ than the network's retention could destroy the last copy. Comparing each deleted
 | Option | Verdict |
 |---|---|
 | Every rebuilt node waits for its copy | A week takes 18 hours, although above the floor nothing is at risk |
-| Wait until `is_backfill_pending` ends | Tried. The replay from the floor ends it while silent peers still have the older blocks, and the new test of that case failed |
+| Wait only in the process that loaded the snapshot | Tried. The replay from the floor ended the stored marker while the copy went on, so a restart made the node ready. A model's review found that. The marker now outlasts such a copy |
 | Ask the validators what they have pruned | On an upgraded network the storage nodes may have pruned alone |
 | **Wait for the copy if the floor is within the node's retention, or if an upgraded network has no floor yet** | Chosen. The node serves requests meanwhile. It stops waiting once an attempt fails that began 15 s after the last copied block |
 

@@ -179,10 +179,8 @@ impl ChainTracker {
     /// node could destroy the last copy.
     pub fn check_history_copy(&self) -> Result<(), NotReady> {
         let history = self.get_history()?;
-        let import_count = history.get_import_count();
-        // A replay ends the backfill, while the copy continues.
-        let has_gap = import_count > 0 || history.is_backfill_pending();
-        let is_copying = has_gap && *self.copied_import_count.lock() != Some(import_count);
+        let is_copying =
+            history.is_backfill_pending() && *self.copied_import_count.lock() != Some(history.get_import_count());
         if is_copying && !self.node.can_replay_retained_history() {
             return Err(NotReady::CopyingHistory { chain: self.id, earliest_number: history.get_earliest_number() });
         }

@@ -137,7 +137,6 @@ fn run_with_history_below_floor(test: impl AsyncFnOnce(Cluster, Vec<(FinalizedHe
 }
 
 async fn assert_restored_history(cluster: &Cluster, host: &str, expected: &[(FinalizedHeader, Vec<Receipt>)]) {
-    assert!(cluster.get_history(host).get_import_count() > 0, "{host} has loaded no snapshot");
     assert_provable_messages(cluster, host).await;
     assert!(read_all_blocks(cluster, host) == expected, "{host} has other blocks");
 }
@@ -158,6 +157,7 @@ fn history_of_an_earlier_release_survives_rebuilds_in_turn_that_wait_only_for_re
         let expected = resolve_messages_without_replay(&mut cluster).await;
         for host in ROLLUP_HOSTS {
             cluster.rebuild_hosts(&[host]).await;
+            assert_eq!(cluster.get_history(host).get_import_count(), 1);
             assert_restored_history(&cluster, host, &expected).await;
         }
     });
@@ -178,13 +178,16 @@ fn withhold_blocks(cluster: &Cluster, duration: Duration) {
 #[test]
 fn a_node_serves_but_is_unready_while_briefly_silent_peers_have_history_below_the_floor() {
     run_with_history_below_floor(async |mut cluster, expected| {
-        withhold_blocks(&cluster, Duration::from_secs(10));
+        withhold_blocks(&cluster, Duration::from_secs(28));
         cluster.simulation.wipe_disk(OPERATOR);
-        cluster.start_host(OPERATOR).await;
-        cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
-        cluster.sleep_ms(2_000).await;
-        let readiness = cluster.nodes[OPERATOR].check_ready();
-        assert!(matches!(readiness, Err(NotReady::CopyingHistory { .. })), "{readiness:?}");
+        // The restart follows the replay from the floor.
+        for silence_ms in [16_000, 2_000] {
+            cluster.start_host(OPERATOR).await;
+            cluster.wait_for_balance(&[OPERATOR], SOURCE, 1).await;
+            cluster.sleep_ms(silence_ms).await;
+            let readiness = cluster.nodes[OPERATOR].check_ready();
+            assert!(matches!(readiness, Err(NotReady::CopyingHistory { .. })), "{readiness:?}");
+        }
         cluster.simulation.wait_until(TIMEOUT, || cluster.nodes[OPERATOR].check_ready().is_ok()).await;
         assert_restored_history(&cluster, OPERATOR, &expected).await;
     });

@@ -40,6 +40,8 @@ enum CopyState {
     Running,
     /// A gap may remain.
     Insufficient,
+    /// A gap may remain, and the peers supply nothing more for now.
+    Exhausted,
     /// The node has all that a correct node has, of which no replay could restore more.
     Sufficient,
 }
@@ -78,6 +80,10 @@ impl Backfill {
                 biased;
                 true = receiver.wait_for(|&state| state == CopyState::Sufficient).map(|result| result.is_ok()) => {}
                 () = self.replay_until_final() => {}
+            }
+            // The marker keeps the node unready after a restart too.
+            if !self.node.can_replay_retained_history() {
+                drop(receiver.wait_for(|&state| state >= CopyState::Exhausted).await);
             }
             self.finish_backfill(import_count).await;
         };
@@ -118,12 +124,18 @@ impl Backfill {
                 warn!(chain = %self.history.chain_id(), %error, "failed to copy older history");
                 (false, false)
             });
-            let reached = if is_sufficient { CopyState::Sufficient } else { CopyState::Insufficient };
-            state.send_modify(|state| *state = reached.max(*state));
             if self.history.get_earliest_number() < previous_earliest {
                 (retry_delay, progressed_at) = (COPY_RETRY_DELAYS.0, self.node.runtime.now());
             }
-            if is_sufficient || is_final || started_at > progressed_at + STALLED_COPY_TIMEOUT {
+            let reached = if is_sufficient {
+                CopyState::Sufficient
+            } else if is_final || started_at > progressed_at + STALLED_COPY_TIMEOUT {
+                CopyState::Exhausted
+            } else {
+                CopyState::Insufficient
+            };
+            state.send_modify(|state| *state = reached.max(*state));
+            if reached >= CopyState::Exhausted {
                 self.driver.chain.record_history_copy(import_count);
             }
             if is_final {
