@@ -109,10 +109,9 @@ impl<'a> Scenario<'a> {
     pub fn sign_schedules(&self, senders: &SenderSet) -> Result<Vec<SignedSchedule>> {
         eprintln!("signing the operations");
         let zones = (0..self.zones.len()).map(|index| senders.select_zone(index, self.zones.len()));
+        let presigned_count = MAX_PRESIGNED_COUNT * senders.client_count;
         zones
-            .map(|senders| {
-                SignedSchedule::sign_local_operations(self.workload, senders, &self.signer, MAX_PRESIGNED_COUNT)
-            })
+            .map(|senders| SignedSchedule::sign_local_operations(self.workload, senders, &self.signer, presigned_count))
             .collect()
     }
 

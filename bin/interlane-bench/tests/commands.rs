@@ -2,29 +2,43 @@
 
 use std::path::Path;
 use std::process::Output;
+use std::time::Duration;
 
 use interlane_launcher::local::{LocalSpec, PortReservation};
-use interlane_launcher::topology::Topology;
-use interlane_launcher::{HostDirectory, LogTarget, NodeProcess, files};
-use interlane_rpc_types::NetworkFile;
+use interlane_launcher::monitoring::fetch_metrics;
+use interlane_launcher::topology::{HistorySettings, PORTS_PER_NODE, Topology};
+use interlane_launcher::{HostDirectory, LogTarget, NodeProcess, PreparedNode, files};
+use interlane_rpc_types::{NetworkFile, Role};
 use serde_json::Value;
 use tokio::process::Command;
 
 const PROGRAM: &str = env!("CARGO_BIN_EXE_interlane-bench");
 const WORKLOAD: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads/smoke.toml");
+const TIMEOUT: Duration = Duration::from_secs(300);
 
 /// Two networks at once would overload a machine with two cores.
 static NETWORK_LOCK: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
 
 async fn run_program(directory: &Path, arguments: &[&str]) -> Output {
     let output = Command::new(PROGRAM).current_dir(directory).args(arguments).kill_on_drop(true).output();
-    tokio::time::timeout(std::time::Duration::from_secs(300), output).await.expect("the program timed out").unwrap()
+    tokio::time::timeout(TIMEOUT, output).await.expect("the program timed out").unwrap()
 }
 
 #[track_caller]
 fn assert_exit_code(output: &Output, expected: i32) {
     let text = [&output.stderr, &output.stdout].map(|bytes| String::from_utf8_lossy(bytes)).concat();
     assert_eq!(output.status.code(), Some(expected), "{text}");
+}
+
+/// Starts the first host of the network that `prepare` wrote to `directory`.
+fn start_prepared_nodes(directory: &Path) -> (Vec<PreparedNode>, Vec<NodeProcess>) {
+    let topology = Topology::read(&directory.join("topology.toml")).unwrap();
+    let network_file = NetworkFile::read(&directory.join("network.json")).unwrap();
+    let host_directory = HostDirectory::new(directory).unwrap();
+    let nodes = host_directory.configure_nodes(&topology, &topology.hosts[0].name, &network_file).unwrap();
+    let processes = nodes.iter().map(|node| NodeProcess::start(PROGRAM.as_ref(), node, LogTarget::File).unwrap());
+    let processes = processes.collect();
+    (nodes, processes)
 }
 
 #[tokio::test]
@@ -169,14 +183,7 @@ async fn two_clients_drive_a_prepared_network_once() {
     std::fs::remove_dir_all(directory.join("allocations")).unwrap();
     assert_exit_code(&run_program(directory, &["allocate", WORKLOAD, "--data-dir", "."]).await, 0);
 
-    let topology = Topology::read(&directory.join("topology.toml")).unwrap();
-    let network_file = NetworkFile::read(&directory.join("network.json")).unwrap();
-    let nodes = HostDirectory::new(directory)
-        .unwrap()
-        .configure_nodes(&topology, &topology.hosts[0].name, &network_file)
-        .unwrap();
-    let _processes =
-        Vec::from_iter(nodes.iter().map(|node| NodeProcess::start(PROGRAM.as_ref(), node, LogTarget::File).unwrap()));
+    let _nodes = start_prepared_nodes(directory);
 
     let coordinator = format!("--coordinator=127.0.0.1:{}", ports.base_port());
     let common = [
@@ -218,6 +225,48 @@ async fn two_clients_drive_a_prepared_network_once() {
         assert_exit_code(&output, 2);
         assert!(String::from_utf8_lossy(&output.stderr).contains(expected));
     }
+}
+
+#[tokio::test]
+async fn load_audits_a_pruned_network_through_its_archive() {
+    let (_guard, directory) = (NETWORK_LOCK.lock().await, tempfile::tempdir().unwrap());
+    let (directory, ports) = (directory.path(), PortReservation::new().unwrap());
+    let spec = LocalSpec { base_port: ports.base_port(), zone_count: 1, ..LocalSpec::default() };
+    let mut hosts = spec.create_topology().unwrap().hosts;
+    let archiver_port = hosts[0].nodes.values().max().unwrap() + PORTS_PER_NODE;
+    hosts[0].nodes.insert("archiver-0".into(), archiver_port);
+    let archive = directory.join("archive");
+    std::fs::create_dir(&archive).unwrap();
+    let history = HistorySettings {
+        retention_ms: Some(1),
+        snapshot_interval_ms: Some(1),
+        archives: Some([("archiver-0".into(), archive.to_str().unwrap().parse().unwrap())].into()),
+        ..HistorySettings::default()
+    };
+    let mut topology = Topology { hosts, history, ..Topology::default() };
+    // The clients compare old blocks of the rollups, so only the log and the batches are pruned.
+    topology.settings.rollup.retention_ms = Some(3_600_000);
+    files::write_toml(&directory.join("hosts.toml"), &topology).unwrap();
+    let workload = [WORKLOAD, "--set=faults=[]", "--set=base_layer.block_time_ms=25"];
+    let prepare = [&["prepare", "--topology=hosts.toml", "--data-dir=."], &workload[..]].concat();
+    assert_exit_code(&run_program(directory, &prepare).await, 0);
+
+    let (nodes, _processes) = start_prepared_nodes(directory);
+    let validator = nodes.iter().find(|node| node.role == Role::Base).unwrap();
+    let has_floor = |line: &str| line.strip_prefix("interlane_base_floor_height ").is_some_and(|height| height != "0");
+    let floor = async {
+        while !fetch_metrics(&validator.metrics_url).await.is_ok_and(|text| text.lines().any(has_floor)) {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, floor).await.expect("the floor did not move");
+
+    let load = [&["load", "--network=network.json", "--report=report.json", "--archive=archive"], &workload[..]];
+    let output = run_program(directory, &load.concat()).await;
+    let report: Value = files::read_json(&directory.join("report.json")).unwrap_or_else(|_| panic!("{output:?}"));
+    let safety = &report["checks"][0];
+    assert_eq!([&safety["name"], &safety["status"]], ["safety", "passed"], "{output:?}");
+    assert!(report["audit"]["compared_value_count"].as_u64() > Some(1000));
 }
 
 #[tokio::test]

@@ -8,6 +8,8 @@ use anyhow::{Context, Result, ensure};
 use futures::future::{OptionFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt};
+use interlane_archive::Location;
+use interlane_audit::AuditConfig;
 use interlane_primitives::{ChainSpec, hash_value};
 use interlane_rpc_types::NetworkFile;
 use tokio::net::TcpListener;
@@ -50,6 +52,9 @@ pub struct Arguments {
     /// Does not replay the log. The safety check is then reported as not run.
     #[arg(long)]
     skip_audit: bool,
+    /// An archive from which the replay reads the log. A run that outlasts the network's retention needs one.
+    #[arg(long = "archive", value_name = "LOCATION", value_parser = Location::parse_argument, conflicts_with = "skip_audit")]
+    archives: Vec<Location>,
 }
 
 /// Runs the command, and returns whether the workload passed. Clients other than 0 only deliver their record.
@@ -125,7 +130,8 @@ pub async fn run_command(arguments: Arguments) -> Result<bool> {
     let record = scenario.record.clone();
     let mut measurements =
         Measurements { origin_unix_ms, record, totals, faults, skipped_fields, setup_s, ..Measurements::default() };
-    verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, !arguments.skip_audit).await?;
+    let audit = (!arguments.skip_audit).then(|| AuditConfig { archives: arguments.archives, ..AuditConfig::default() });
+    verification::verify_run(&scenario, &mut measurements, &base, MAX_CLOCK_ERROR_MS, audit).await?;
     let report = Report::build(&workload, &arguments.workload.overrides, measurements)?;
     report.publish(&arguments.report)?;
     Ok(report.passed)

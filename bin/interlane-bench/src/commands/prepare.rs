@@ -28,7 +28,7 @@ pub struct AllocateArguments {
 pub struct PrepareArguments {
     #[command(flatten)]
     common: AllocateArguments,
-    /// A topology with the hosts and any governors. The workload supplies the chains, the assets and the block time.
+    /// A topology with the hosts, and any governors and `[history]`. The workload supplies the chains, the assets and the block time.
     #[arg(long, value_name = "FILE")]
     topology: PathBuf,
 }
@@ -58,6 +58,7 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
         leaders,
         storage_groups,
         term_length,
+        history,
         rollups: placed_rollups,
         ..
     } = Topology::read(&arguments.topology)?;
@@ -70,6 +71,7 @@ pub fn prepare_network(arguments: PrepareArguments) -> Result<()> {
         leaders,
         storage_groups,
         term_length,
+        history,
         ..derive_spec(&workload).create_topology()?
     };
     for rollup in &mut topology.rollups {

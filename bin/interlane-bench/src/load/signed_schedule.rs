@@ -18,7 +18,7 @@ use crate::signing::{SignedTransaction, Signer};
 use crate::wallets::Wallets;
 use crate::workload::Workload;
 
-/// The operations of all clients that are signed before the run, at about 280 bytes each.
+/// The operations that each client machine signs before the run, at about 280 bytes each.
 pub const MAX_PRESIGNED_COUNT: usize = 16_000_000;
 const CHUNK_LENGTH: usize = 4096;
 /// How far signing during the run is ahead of sending.

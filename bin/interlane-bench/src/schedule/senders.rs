@@ -12,7 +12,7 @@ pub struct SenderSet {
     /// By chain index: the start and the length of the interval of client indexes that share the chain's senders.
     client_intervals: Vec<(f64, f64)>,
     client_index: usize,
-    client_count: usize,
+    pub client_count: usize,
     pub zone_index: usize,
     zone_count: usize,
 }

@@ -11,6 +11,7 @@ mod tests;
 
 use anyhow::Result;
 pub use finality::FinalityTimes;
+use interlane_audit::AuditConfig;
 pub use replay::AuditSummary;
 
 use self::comparison::RecordIndex;
@@ -20,7 +21,7 @@ use crate::faults::BaseObserver;
 use crate::report::Measurements;
 use crate::scenario::Scenario;
 
-/// Adds every breach to the totals of `measurements`. The log is replayed only if `should_audit`.
+/// Adds every breach to the totals of `measurements`. The log is replayed only with an `audit`.
 ///
 /// `clock_error_ms` is how far a validator's clock can be ahead of a client's.
 pub async fn verify_run(
@@ -28,7 +29,7 @@ pub async fn verify_run(
     measurements: &mut Measurements,
     base: &BaseObserver,
     clock_error_ms: u64,
-    should_audit: bool,
+    audit: Option<AuditConfig>,
 ) -> Result<()> {
     let Measurements { totals, origin_unix_ms, .. } = measurements;
     let Scenario { workload, signer, chains, history, record, .. } = scenario;
@@ -45,12 +46,20 @@ pub async fn verify_run(
     measurements
         .unresponsive
         .extend(replicas::check_replicas(chains, signer, &sample, &index.last_blocks, totals).await);
-    if should_audit {
+    if let Some(config) = audit {
         eprintln!("replaying the finalized log");
         let finality = FinalityComparison::new(base.fetch_finality_times().await, *origin_unix_ms + clock_error_ms);
         let expected_parts = [Ok(sample)].into_iter().chain(expected_parts);
-        match replay::audit_record(scenario, *origin_unix_ms, index, expected_parts, finality, &mut totals.violations)
-            .await
+        match replay::audit_record(
+            scenario,
+            config,
+            *origin_unix_ms,
+            index,
+            expected_parts,
+            finality,
+            &mut totals.violations,
+        )
+        .await
         {
             Ok(summary) => measurements.audit = Some(summary),
             Err(error) => measurements.notes.push(format!("the audit stopped: {error:#}")),

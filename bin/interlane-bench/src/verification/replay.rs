@@ -2,12 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use anyhow::Result;
 use foldhash::HashMap;
-use interlane_audit::{AuditError, AuditReport, Auditor, Promise, Replayer};
+use interlane_audit::{AuditConfig, AuditError, AuditReport, Auditor, Promise, Replayer};
 use interlane_execution::ChainBlock;
 use interlane_network::Network;
 use interlane_primitives::{ChainId, ChainIndex, Hash, Height};
@@ -22,6 +22,8 @@ use crate::cluster::genesis::build_allocation;
 use crate::record::{Invariant, RecordChunk, Violations};
 use crate::scenario::Scenario;
 use crate::swaps::{SwapModel, SwapSummary};
+
+const PROGRESS_INTERVAL: Duration = Duration::from_secs(30);
 
 /// What a finished audit covered.
 #[derive(Debug, Serialize)]
@@ -52,6 +54,7 @@ impl AuditSummary {
 /// Replays the log up to its finalized head, and adds every breach to `violations`. A broken promise ends the replay.
 pub(super) async fn audit_record(
     scenario: &Scenario<'_>,
+    config: AuditConfig,
     origin_unix_ms: u64,
     mut index: RecordIndex,
     expected_parts: impl Iterator<Item = Result<ExpectedState>>,
@@ -64,7 +67,7 @@ pub(super) async fn audit_record(
     let (comparison, replayed_swaps) = Default::default();
     let mut checks = ReplayChecks { scenario, index, comparison, finality, swaps, replayed_swaps };
     checks.add_chunk(unclaimed);
-    let result = replay_log(origin_unix_ms, expected_parts, &mut checks).await;
+    let result = replay_log(config, origin_unix_ms, expected_parts, &mut checks).await;
     violations.merge(checks.comparison.violations);
     if let Some(AuditError::Violation(violation)) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
         let invariant = match violation.promise {
@@ -121,6 +124,7 @@ impl ReplayChecks<'_> {
 }
 
 async fn replay_log(
+    config: AuditConfig,
     origin_unix_ms: u64,
     expected_parts: impl Iterator<Item = Result<ExpectedState>>,
     checks: &mut ReplayChecks<'_>,
@@ -134,13 +138,17 @@ async fn replay_log(
         })
         .collect();
     let load_allocation = Arc::new(move |hash: Hash| Ok(allocations.get(&hash).cloned().unwrap_or_default()));
-    let auditor =
-        Auditor::new(&Network::from_genesis(&Runtime::without_storage(), genesis, None), genesis, load_allocation)
-            .await?;
+    let network = Network::from_genesis(&Runtime::without_storage(), genesis, None);
+    let auditor = Auditor::open(&network, genesis, load_allocation, config).await?;
 
     let (mut base_blocks, mut result) = (Vec::new(), Ok(()));
     let finalized_height = auditor.fetch_finalized_height().await?;
+    let mut progress_time = Instant::now();
     let replay = auditor.advance_to(finalized_height, |height| {
+        if progress_time.elapsed() >= PROGRESS_INTERVAL {
+            progress_time = Instant::now();
+            eprintln!("replayed base height {} of {finalized_height}", height.base.header.height);
+        }
         base_blocks.push(((height.base.header.timestamp_ms as i64 - origin_unix_ms as i64) * 1000, height.log_bytes));
         if result.is_ok() {
             result = height.blocks.iter().try_for_each(|block| checks.check_block(block, height.base.header.height));
