@@ -3,8 +3,8 @@
 use alloy_eips::eip2718::Encodable2718;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{Allocation, Transaction, UnrecoveredTransaction};
-use interlane_primitives::{Address, Block, Genesis, Item, codec};
-use interlane_wire::{base, rollup, sequencer, storage};
+use interlane_primitives::{Address, Block, Genesis, Handover, Item, codec};
+use interlane_wire::{base, log, rollup, sequencer, snapshot, storage};
 
 use crate::transitions::{LEDGER, NETWORK, create_allocation, list_gateway_inputs, sign_gateway_call};
 use crate::{Target, proofs};
@@ -24,6 +24,14 @@ pub const WIRE_MESSAGES: Target = Target {
             | check_canonical::<rollup::ChannelsUpdate>(bytes)
             | check_canonical::<sequencer::SequencerUpdate>(bytes)
             | check_canonical::<storage::UploadBatches>(bytes)
+            | check_canonical::<base::HistoryProof>(bytes)
+            | check_canonical::<base::PostHistorySignals>(bytes)
+            | check_canonical::<log::ConsensusMessage>(bytes)
+            | check_canonical::<rollup::SimulateEntries>(bytes)
+            | check_canonical::<sequencer::AnnounceUpload>(bytes)
+            | check_canonical::<snapshot::ManifestResponse>(bytes)
+            | codec::decode::<Handover>(bytes).is_ok_and(|handover| handover.header.decode_next_epoch().is_some())
+            | codec::decode::<log::CompressedBlockMessage>(bytes).is_ok_and(|message| message.0.decompress_bytes(1 << 20).is_ok())
     },
     list_seeds: || {
         vec![codec::encode(&NETWORK.genesis), codec::encode(&vec![Item::Delivery(proofs::create_delivery(1..3))])]

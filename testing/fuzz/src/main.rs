@@ -6,6 +6,7 @@
 
 mod archive;
 mod decoders;
+mod files;
 mod proofs;
 mod snapshots;
 mod transitions;
@@ -18,7 +19,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 17] = [
+const TARGETS: [Target; 20] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -36,6 +37,9 @@ const TARGETS: [Target; 17] = [
     archive::BASE_FRAMES,
     archive::ORIGINS,
     archive::MANIFESTS_AND_LOCATIONS,
+    files::STATE_DUMPS,
+    files::BALANCE_FILES,
+    files::TABLES,
 ];
 
 #[cfg(feature = "libfuzzer")]

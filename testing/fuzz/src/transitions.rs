@@ -15,6 +15,9 @@ use crate::{Target, proofs};
 pub const LEDGER: ChainId = TestNetwork::LEDGER;
 const ROLLUP: ChainId = ChainId(LEDGER.0 + 1);
 
+/// Enough to finalize a block.
+const FOLLOWING_BLOCK_COUNT: u64 = 6;
+
 static WALLET: LazyLock<Wallet> = LazyLock::new(|| Wallet::from_private_key(Hash::repeat_byte(1)).unwrap());
 pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
     let mut network = TestNetwork::new(2);
@@ -68,12 +71,26 @@ pub fn list_gateway_inputs() -> Vec<Vec<u8>> {
         [&alloy_primitives::keccak256("minGasLimit(uint256)")[..4], &Hash::with_last_byte(200)[..]].concat();
     let remote_recipient = encode_interoperable_address(ChainId(destination), recipient);
     let item = codec::encode(&Item::Delivery(proofs::create_delivery(0..1)));
+    let create_payout = |destination: u64| {
+        IGateway::Payout::from((
+            destination,
+            recipient,
+            Address::ZERO,
+            U256::ZERO,
+            Hash::with_last_byte(destination as u8),
+            9,
+        ))
+    };
+    let (native, reference) = (Address::ZERO, Hash::with_last_byte(1));
+    let with_reference = (destination, recipient, native, U256::ZERO, 9, 9, payload.clone(), 9, reference, 9);
     vec![
         IGateway::sendCall::new((destination, recipient, Address::ZERO, U256::ZERO, 9, 9, payload.clone()))
             .abi_encode(),
         IGateway::sendMessageCall::new((remote_recipient, payload, vec![attribute.into()])).abi_encode(),
         IGateway::forceIncludeCall::new((ROLLUP.0, item.into())).abi_encode(),
         IGateway::forceTransactionCall::new((ROLLUP.0, sign_gateway_call(ROLLUP, &[]).into())).abi_encode(),
+        IGateway::sendWithReferenceCall::new(with_reference).abi_encode(),
+        IGateway::sendPayoutsCall { payouts: [ROLLUP.0, destination].map(create_payout).into() }.abi_encode(),
     ]
 }
 
@@ -108,7 +125,8 @@ pub const CHECKPOINTS: Target = Target {
     list_seeds: || vec![CHECKPOINT.clone()],
 };
 
-/// A proposer skips refused operations, and every validator must accept the block that results.
+/// A proposer skips refused operations, and every validator must accept the block that results. The log must then
+/// continue, also from a snapshot.
 pub const BASE_BLOCKS: Target = Target {
     check: |bytes| {
         let Ok(body) = codec::decode::<Body>(bytes) else { return false };
@@ -120,10 +138,21 @@ pub const BASE_BLOCKS: Target = Target {
         commitments.into_iter().for_each(|report| drop(builder.add_commitment(report)));
         epoch_end.into_iter().for_each(|grounds| drop(builder.end_epoch(grounds)));
         changes.into_iter().for_each(|change| drop(builder.add_change(change)));
+        drop(builder.add_history_signals(signals.history));
         drop(builder.add_readiness(signals.readiness));
         signals.rules.into_iter().for_each(|signal| drop(builder.add_rules_signal(signal)));
         let block = builder.finish().block;
-        assert_eq!(SETTLEMENT.apply(&block, &GenesisBase).unwrap().block, block);
+        let transition = SETTLEMENT.apply(&block, &GenesisBase).unwrap();
+        assert_eq!(transition.block, block);
+        let mut settlement = transition.settlement;
+        for timestamp_ms in (2..=FOLLOWING_BLOCK_COUNT + 1).map(|seconds| seconds * 1_000) {
+            settlement = settlement.begin_block(timestamp_ms, None, &GenesisBase).unwrap().finish().settlement;
+        }
+        if !block.body.changes.is_empty() {
+            assert!(
+                Settlement::decode_snapshot(&settlement.encode_snapshot()).unwrap().header() == settlement.header()
+            );
+        }
         block.body == body
     },
     list_seeds: || list_bodies().iter().map(codec::encode).collect(),
@@ -163,7 +192,21 @@ fn list_bodies() -> Vec<Body> {
     };
     let change = RegistryChange { sequence: 0, operations: vec![RegistryOperation::AddChain(chain)] };
     let votes = sign_all(&NETWORK.sequencers, EpochVote { epoch_id: genesis.epoch.id }.compute_hash());
+    let (validators, parameters) =
+        (SETTLEMENT.registry().validators().to_vec(), ConsensusParameters::for_round_trip(140, 50));
+    let policy = HistoryPolicy { retention_ms: Some(1), snapshot_interval_ms: 1, ..Default::default() };
+    let operations = vec![
+        RegistryOperation::ExpireAt { timestamp_ms: 9_000 },
+        RegistryOperation::SetKeyHolder { node: validators[0], member: "alpha".into() },
+        RegistryOperation::SetValidators { validators, parameters, is_immediate: true },
+        RegistryOperation::SetHistoryPolicy(policy),
+        RegistryOperation::FreezeChain(ROLLUP),
+        RegistryOperation::AbandonHistory(ROLLUP),
+    ];
+    let member_change = RegistryChange { sequence: 0, operations };
+    let signatures = sign_all(&[&NETWORK.governors[..], &NETWORK.validators].concat(), member_change.compute_hash());
     vec![
+        Body { changes: vec![ApprovedChange { change: member_change, signatures }], ..Body::default() },
         Body {
             slots: vec![Arc::new(slot)],
             attestations: NETWORK.verifiers.iter().map(attest).collect(),
