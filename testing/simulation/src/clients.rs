@@ -22,14 +22,18 @@ const GAS_PER_BYTE: u64 = 64;
 /// Initialization code that uses all its gas at once.
 const INVALID_OPCODE: u8 = 0xfe;
 const RETRY_INTERVAL_MS: u64 = 1_000;
+/// One payment in this many is followed by one with a reference.
+const REFERENCE_RATIO: Amount = 12;
+const REFERENCE_LIFETIME_MS: u64 = 3_600_000;
 
 /// A payment to an address that nothing else pays.
+#[derive(Clone, Copy)]
 struct Payment {
     source: ChainId,
     destination: ChainId,
     recipient: Address,
     amount: Amount,
-    /// Whether the recipient must end up paid. Absent if that depends on a deadline or on a new rollup.
+    /// Whether the recipient must end up paid. Absent if that depends on a deadline, a new rollup or the rules.
     expects_credit: Option<bool>,
 }
 
@@ -49,6 +53,8 @@ pub struct Clients {
     nonces: BTreeMap<(ChainId, usize), u64>,
     payments: Vec<Payment>,
     pending: Vec<PendingTransaction>,
+    /// Each chain's last call with a reference.
+    reference_calls: BTreeMap<ChainId, IGateway::sendWithReferenceCall>,
     /// A rollup that new operations avoid.
     pub frozen_chain: Option<ChainId>,
 }
@@ -63,6 +69,7 @@ impl Clients {
             nonces: BTreeMap::new(),
             payments: Vec::new(),
             pending: Vec::new(),
+            reference_calls: BTreeMap::new(),
             frozen_chain: None,
         })
     }
@@ -113,6 +120,24 @@ impl Clients {
         if source != LEDGER && self.rng.random_ratio(1, 10) {
             self.force_transaction(self.pending.len() - 1);
         }
+        if amount.is_multiple_of(REFERENCE_RATIO) {
+            self.pay_by_reference(Payment { recipient: !recipient, expects_credit: None, ..payment }, unix_time_ms);
+        }
+    }
+
+    /// Signs `payment` with a new reference, and then the chain's previous such payment again, which must not pay twice.
+    fn pay_by_reference(&mut self, payment: Payment, unix_time_ms: u64) {
+        let Payment { destination, recipient, amount, .. } = payment;
+        let (amount, reference, expiry_ms) =
+            (U256::from(amount), recipient.into_word(), unix_time_ms + REFERENCE_LIFETIME_MS);
+        let fields =
+            (destination.0, recipient, Address::ZERO, amount, 0, 0, Default::default(), 0, reference, expiry_ms);
+        let call = IGateway::sendWithReferenceCall::from(fields);
+        let previous = self.reference_calls.insert(payment.source, call.clone());
+        for call in [call].into_iter().chain(previous) {
+            self.sign_with_wallet(1, payment.source, GATEWAY_ADDRESS, call.amount.to(), call.abi_encode());
+        }
+        self.payments.push(payment);
     }
 
     /// Sends `host` enough gas to fill one execution job.
