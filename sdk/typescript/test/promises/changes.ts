@@ -10,6 +10,14 @@ import { getMetricsPort, isReady, readMetrics, type Cluster, type Node } from ".
 import type { Random } from "./random.js";
 import { TARGET_GAS_PER_SECOND } from "./record.js";
 
+/** The base blocks that must become final within one timeout. */
+const MAX_AWAITED_BLOCKS = 600;
+
+async function readFinalizedHeight(cluster: Cluster): Promise<number> {
+  const heights = cluster.getNodes("base").map((node) => readMetrics(node, "interlane_base_finalized_height"));
+  return Math.max(0, ...(await Promise.all(heights)).flat());
+}
+
 export async function runCommand({ directory }: Cluster, command: string): Promise<string> {
   return (await promisify(execFile)(interlaneBinary, command.split(" "), { cwd: directory })).stdout;
 }
@@ -196,8 +204,19 @@ export async function replaceMember(
   if (isImmediate) await cluster.removeNode(oldNode);
   const command = oldNode.role === "base" ? "replace-validator" : "replace-storage-node";
   await applyChange(cluster, `${command} ${options}${isImmediate ? " --immediate" : ""}`, [...validators, node]);
+  const findPendingChange = async () => (await readRegistry(cluster)).rules.membership.pending[0];
+  // A storage group's next change is due two certificate lifetimes after its last, which can exceed one timeout.
+  const dueHeight = (await findPendingChange())?.dueHeight ?? 0;
+  for (let height = await readFinalizedHeight(cluster); height < dueHeight;) {
+    const nextHeight = Math.min(dueHeight, height + MAX_AWAITED_BLOCKS);
+    const hasReachedHeight = async () => {
+      await injectFault(true);
+      return (height = await readFinalizedHeight(cluster)) >= nextHeight;
+    };
+    if (!(await cluster.recorder.waitUntil(`base block ${nextHeight}`, hasReachedHeight))) break;
+  }
   await cluster.recorder.waitUntil(`the replacement of ${oldNode.name}`, async () => {
-    const isPending = (await readRegistry(cluster)).rules.membership?.pending?.length > 0;
+    const isPending = (await findPendingChange()) !== undefined;
     await injectFault(isPending);
     return !isPending;
   });

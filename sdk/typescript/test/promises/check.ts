@@ -172,7 +172,9 @@ export function checkRecord(entries: Entry[]) {
   const model = new Model(setup, exchanges, !setup.hasPayee, finalReadMs, events, report);
   const fees = new FeeCheck(setup, model, exchanges, report);
   const freshness = new Freshness(exchanges, events);
-  for (const exchange of exchanges) {
+  // The refusals of 0.4.0 have known faults, which the upgrade fixes.
+  const firstRefusalMs = setup.hasPayee ? 0 : upgradeMs;
+  for (const exchange of exchanges.filter(({ error, startMs }) => !error || startMs >= firstRefusalMs)) {
     new AnswerCheck(exchange, model, setup.assets, freshness, fees, (check, detail) =>
       report(check, detail, exchange),
     ).checkReply();
@@ -185,7 +187,7 @@ export function checkRecord(entries: Entry[]) {
   const references = new ReferenceCheck(setup, model, report);
   const audits = entries.filter((entry) => entry.type === "audit");
   checkAudits(setup, model, audits, report);
-  new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(setup.hasPayee ? 0 : upgradeMs);
+  new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(firstRefusalMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);
   if (splitBatches === 0 && events.some(({ action }) => action === "pool-full"))

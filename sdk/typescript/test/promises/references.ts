@@ -1,7 +1,7 @@
 /** Checks that a reference pays at most once, and that the payment logs equal what the wallets signed. */
 
 import { isDeepStrictEqual } from "node:util";
-import { parseEventLogs, zeroHash, type Hex } from "viem";
+import { parseEventLogs, zeroAddress, zeroHash, type Hex } from "viem";
 import { decodePayments, type ChainModel, type Message, type Model, type Report } from "./model.js";
 import { GATEWAY, PAYMENT_ABI, type Setup } from "./record.js";
 
@@ -32,8 +32,12 @@ function listDeliveryLogs(model: Model): Map<string, PaymentLog[]> {
       logs.set(`${destination}/${delivered.transactionHash}`, [
         describePayment("PaymentDelivered", id, source, message),
       ]);
+    // The return of a message of rules version 1, which has no fee, does not carry the recipient.
+    const recipient = message.fee === 0n ? zeroAddress : message.recipient;
     if (returned)
-      logs.set(`${source}/${returned.transactionHash}`, [describePayment("PaymentReturned", id, destination, message)]);
+      logs.set(`${source}/${returned.transactionHash}`, [
+        describePayment("PaymentReturned", id, destination, { ...message, recipient }),
+      ]);
   }
   return logs;
 }
