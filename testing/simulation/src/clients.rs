@@ -57,6 +57,7 @@ pub struct Clients {
     reference_calls: BTreeMap<ChainId, IGateway::sendWithReferenceCall>,
     /// A rollup that new operations avoid.
     pub frozen_chain: Option<ChainId>,
+    pub has_references: bool,
 }
 
 impl Clients {
@@ -71,6 +72,7 @@ impl Clients {
             pending: Vec::new(),
             reference_calls: BTreeMap::new(),
             frozen_chain: None,
+            has_references: false,
         })
     }
 
@@ -120,7 +122,7 @@ impl Clients {
         if source != LEDGER && self.rng.random_ratio(1, 10) {
             self.force_transaction(self.pending.len() - 1);
         }
-        if amount.is_multiple_of(REFERENCE_RATIO) {
+        if self.has_references && amount.is_multiple_of(REFERENCE_RATIO) {
             self.pay_by_reference(Payment { recipient: !recipient, expects_credit: None, ..payment }, unix_time_ms);
         }
     }

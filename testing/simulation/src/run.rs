@@ -37,6 +37,8 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
     }
     Simulation::run(seed, |simulation| async move {
         let mut clients = Clients::new(rng)?;
+        // The lower seeds of each family, among them the regression seeds, keep their client traffic.
+        clients.has_references = seed % 10_000_000 >= 2_000_000;
         let cluster = Cluster::new(simulation.clone(), &schedule, clients.create_allocation())?;
         let alarms = Alarms::install(simulation.runtime().clone(), schedule.list_expected_errors(&cluster));
         let network = Network::from_genesis(&simulation.start_process("auditor"), &cluster.genesis, None);
