@@ -14,7 +14,7 @@ export function enableClockSteps(outputDirectory: string) {
   process.env.LD_PRELOAD = libraryPath;
 }
 
-/** Offsets the wall clocks of `nodes` by `offsetSeconds` until `runTask` is done. */
+/** Offsets the wall clocks of `nodes`, apart from replicas and the audit, until `runTask` is done. */
 export async function runWithClockOffset(
   cluster: Cluster,
   nodes: Node[],
@@ -22,7 +22,7 @@ export async function runWithClockOffset(
   runTask: () => Promise<unknown>,
 ) {
   const writeOffset = (seconds: number) => {
-    for (const { name, command } of nodes) {
+    for (const { name, command } of nodes.filter(({ command }) => command[1] === "node")) {
       writeFileSync(`${command.at(-1)}.clock`, BigInt64Array.of(BigInt(seconds)), { flag: "r+" });
       cluster.recorder.addEvent("clock-step", `${name} to ${seconds} s`);
     }
