@@ -43,6 +43,8 @@ The alternatives were rejected by reasoning, and none was built.
   4 s for a threshold of verifiers, and takes the coarsest division. It gives up after a minute if fewer have the block, because a lone source can also send each part just in time.
 - **"A snapshot with a corrupt file is dropped and copied again."** If each member had lost another file, none would serve the rest. A damaged snapshot now stays, and only stops counting as held.
 - **"Members pull the newest height."** If a pull outlasts the interval, they skip different heights and never sign the same one. They now take multiples of a power of two intervals that covers their pulls.
+- **"A rebuilt member copies oldest first, so that each takes only its changes."** On separate machines with a retention of 60 s, it took 143 s for 1.2 GB, where its rate allows 48. Fifty copies were of snapshots that had left
+  the table meanwhile. Changes work in both directions, so it now starts with the one that stays longest, and reads the table again after each. That has no figure yet.
 - The benchmark hung twice, waiting for a batch to be pruned. A storage node never deletes its newest segment, and pinned batches are copied there.
 
 ## Results

@@ -1,12 +1,12 @@
 //! Copies the certified snapshots that the node lacks, and deletes those that are no longer certified.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::FutureExt;
-use interlane_primitives::{ChainId, ChainIndex, NodeGroup};
+use interlane_primitives::{ChainId, ChainIndex, NodeGroup, SnapshotId};
 use interlane_runtime::Task;
 use tracing::warn;
 
@@ -68,24 +68,39 @@ impl StorageNode {
     }
 }
 
-/// Copies oldest first, because each then takes only its changes. It ends when the node leaves the chain's group.
+/// Returns `snapshots`, which are oldest first, with those that stay in the table longest first. Neighbours are adjacent in
+/// time, so each is copied as its changes. The next certificate can replace the newest.
+fn iter_by_lifetime(snapshots: &[SnapshotId]) -> impl Iterator<Item = SnapshotId> {
+    let (older, newest) = snapshots.split_at(snapshots.len().saturating_sub(1));
+    older.iter().rev().chain(newest).copied()
+}
+
+/// It ends when the node leaves the chain's group.
 async fn copy_snapshots(node: &StorageNode, index: ChainIndex, chain: ChainId, has_failed: &AtomicBool) {
+    let mut failed_ids = BTreeSet::new();
     while let Some(group) = node.find_snapshot_group(index) {
-        node.runtime().sleep(CHECK_INTERVAL).await;
-        let (Some(history), registry) = (node.get_history(), node.get_registry()) else { continue };
+        // The table can change during each copy.
+        let find_missing = |history: FinalizedHistory| {
+            iter_by_lifetime(history.table.get_snapshots(index))
+                .find(|id| !failed_ids.contains(id) && !node.certified.holds_snapshot(chain, id))
+        };
+        let Some(id) = node.get_history().and_then(find_missing) else {
+            has_failed.store(!std::mem::take(&mut failed_ids).is_empty(), Ordering::Relaxed);
+            node.runtime().sleep(CHECK_INTERVAL).await;
+            continue;
+        };
+        let registry = node.get_registry();
         let former = registry.find_former_storage_group(group).map_or(&[][..], |former| &former.members);
         // A rollup node has the block of an idle chain, so it can replace a file that every member has lost.
         let peers =
             [registry.get_members(NodeGroup::Storage(group)), former, &registry.chains[usize::from(index.0)].verifiers]
                 .concat();
-        let mut is_complete = true;
-        for &id in history.table.get_snapshots(index) {
-            if let Err(error) = node.certified.copy_snapshot(node.client.light_client(), chain, id, &peers).await {
-                warn!(%chain, height = id.base_height, %error, "failed to copy a certified snapshot");
-                is_complete = false;
-                node.runtime().sleep(RETRY_DELAY).await;
-            }
+        if let Err(error) = node.certified.copy_snapshot(node.client.light_client(), chain, id, &peers).await {
+            warn!(%chain, height = id.base_height, %error, "failed to copy a certified snapshot");
         }
-        has_failed.store(!is_complete, Ordering::Relaxed);
+        if !node.certified.holds_snapshot(chain, &id) {
+            failed_ids.insert(id);
+            node.runtime().sleep(RETRY_DELAY).await;
+        }
     }
 }
