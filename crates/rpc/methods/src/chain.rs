@@ -21,7 +21,7 @@ use crate::eth::{Acknowledgements, BlockCache, FilterFiles, Filters, NonceReads,
 use crate::interlane::{MAX_FORWARDED_DELIVERY_BYTES, RemoteChannel};
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
-use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads};
+use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads, start_trace_threads};
 use crate::quota::{Permit, Quota, Resource, Usage};
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
@@ -50,6 +50,7 @@ pub struct Node {
     peer_usage: Arc<Usage>,
     threads: ThreadPermits,
     query_runtime: Runtime,
+    trace_runtime: Runtime,
     waiting_calls: Arc<Quota>,
 }
 
@@ -63,6 +64,7 @@ impl Node {
     ) -> std::io::Result<Self> {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
+            trace_runtime: start_trace_threads(&config)?,
             verifier: Verifier::from_light_client(rollup.base_client().light_client().clone()),
             started_at: tokio::time::Instant::now(),
             start_time_ms: runtime.get_unix_time_ms(),
@@ -128,6 +130,12 @@ impl Node {
 
     pub fn list_chains(&self) -> Vec<Chain> {
         self.chains.read().values().cloned().collect()
+    }
+
+    /// Runs `call` for the current caller, at the priority of traces.
+    pub async fn run_on_trace_threads<T: Send + 'static>(&self, call: impl Future<Output = T> + Send + 'static) -> T {
+        let task = self.trace_runtime.spawn(Caller::get_current().run_call(call));
+        task.abort_on_drop().await.expect("the trace threads never stop, and a panic aborts the process")
     }
 
     /// Returns the result of [`Chain::get_view`], if the node hosts `chain_id`.
@@ -343,7 +351,8 @@ impl Chain {
             let lease = lease.await?;
             return self.node().runtime.run_blocking(move || lease.run_job(job)).await;
         }
-        let task = self.node().query_runtime.spawn(async move { lease.await?.run_job(job) });
+        let runtime = if class == JobClass::Trace { &self.node().trace_runtime } else { &self.node().query_runtime };
+        let task = runtime.spawn(async move { lease.await?.run_job(job) });
         task.abort_on_drop().await.expect("the query threads never stop, and a panic aborts the process")
     }
 

@@ -18,6 +18,8 @@ use crate::error::{Result, RpcError};
 const HEAVY_QUERY_TIMEOUT: Duration = Duration::from_secs(5);
 /// A third of the main thread's share. Queries briefly hold locks that execution needs, so they must not starve.
 const NICE_INCREMENT: i32 = 5;
+/// The lowest that execution has. At the queries' priority, a flood of traces slowed a busy rollup (`journal/decisions/tracing.md`).
+const TRACE_NICE_INCREMENT: i32 = 9;
 
 /// The kinds of work that have threads of their own, so that an excess of one does not delay the others.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,6 +27,8 @@ pub enum JobClass {
     Query,
     /// What a query becomes while its client exceeds its share of thread time.
     HeavyQuery,
+    /// Traces, simulations and calls on old state, whose first request can already take a second.
+    Trace,
     /// Subscriptions whose items are expensive to build.
     BulkStream,
     /// Subscriptions that report outcomes. They alone run at the normal priority.
@@ -32,11 +36,14 @@ pub enum JobClass {
 }
 
 /// By [`JobClass`].
-pub struct ThreadPermits([Arc<Semaphore>; 4]);
+pub struct ThreadPermits([Arc<Semaphore>; 5]);
 
 impl ThreadPermits {
     fn new(query_count: usize, other_count: usize) -> Self {
-        Self([query_count, other_count, other_count, other_count].map(|count| Arc::new(Semaphore::new(count))))
+        Self(
+            [query_count, other_count, other_count, other_count, other_count]
+                .map(|count| Arc::new(Semaphore::new(count))),
+        )
     }
 
     pub fn for_node(config: &Config) -> Self {
@@ -110,12 +117,21 @@ pub(crate) async fn acquire_thread(
 /// The thread that releases a lease thus starts the next job itself. If the lease passed through a connection's task, a
 /// chain could run only two jobs for each turn of that task's thread (`journal/decisions/wallet-requests.md`).
 pub(crate) fn start_query_threads(config: &Config) -> io::Result<Runtime> {
-    // One for each lease of the three classes that run here, and one that is always free for waiting tasks.
-    let thread_count = 3 * config.query_threads.get() + 1;
+    // Three classes run here.
+    start_threads("query", 3 * config.query_threads.get(), NICE_INCREMENT)
+}
+
+/// Like [`start_query_threads`], for [`JobClass::Trace`].
+pub(crate) fn start_trace_threads(config: &Config) -> io::Result<Runtime> {
+    start_threads("trace", config.query_threads.get(), TRACE_NICE_INCREMENT)
+}
+
+fn start_threads(name: &str, lease_count: usize, nice_increment: i32) -> io::Result<Runtime> {
+    // One thread is always free for waiting tasks.
     let executor = Builder::new_multi_thread()
-        .worker_threads(thread_count)
-        .thread_name("query")
-        .on_thread_start(|| interlane_runtime::add_thread_niceness(NICE_INCREMENT))
+        .worker_threads(lease_count + 1)
+        .thread_name(name)
+        .on_thread_start(move || interlane_runtime::add_thread_niceness(nice_increment))
         .enable_time()
         .build()?;
     let _guard = Box::leak(Box::new(executor)).enter();
@@ -151,6 +167,8 @@ mod tests {
         let initial = get_nice_value();
         let job = start_query_threads(&Config::default()).unwrap().spawn(async move { get_nice_value() });
         assert_eq!(job.await, Ok((initial + 5).min(19)));
+        let job = start_trace_threads(&Config::default()).unwrap().spawn(async move { get_nice_value() });
+        assert_eq!(job.await, Ok((initial + 9).min(19)));
         assert_eq!(get_nice_value(), initial);
     }
 }

@@ -204,6 +204,13 @@ impl Session {
         let max_bytes = max_bytes as usize;
         match (callback, &self.subscriptions) {
             (MethodCallback::Sync(method), _) => method(Id::Null, params, max_bytes, Extensions::new()).into(),
+            // jsonrpsee parses its own answer again, which for a large trace would stall this thread's other connections.
+            (MethodCallback::Async(method), _)
+                if call.method.starts_with("debug_trace") || call.method == "eth_simulateV1" =>
+            {
+                let response = method(Id::Null, params.into_owned(), connection_id, max_bytes, Extensions::new());
+                Box::pin(self.chain.node().run_on_trace_threads(response)).await.into()
+            }
             (MethodCallback::Async(method), _) => {
                 method(Id::Null, params.into_owned(), connection_id, max_bytes, Extensions::new()).await.into()
             }

@@ -203,7 +203,7 @@ pub fn serve_simulations(node: &Arc<Node>) {
             chain.wait_for_state(request.block_number).await;
             let limits = Limits { timeout: REMOTE_TIMEOUT, ..chain.create_limits() };
             let (hop, sent_messages) =
-                chain.run_heavy_query(limits, move |view| simulate_entries(view, request, None, limits)).await?;
+                chain.run_trace_job(limits, move |view| simulate_entries(view, request, None, limits)).await?;
             Ok::<_, RpcError>(SimulatedHop { json: serde_json::to_string(&hop)?, sent_messages })
         });
         async move {

@@ -96,15 +96,15 @@ impl Chain {
         Ok(GethTracer::new(parse_trace_options(options)?, self.create_limits())?)
     }
 
-    /// Like [`Self::query`], on the threads of heavy clients, so that no wallet's query waits for `job`.
-    pub(super) async fn run_heavy_query<T: Send + 'static>(
+    /// Like [`Self::query`], on the threads for traces, so that no wallet's query waits for `job`.
+    pub(super) async fn run_trace_job<T: Send + 'static>(
         &self,
         limits: Limits,
         job: impl FnOnce(&View) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let (_permit, chain) = (self.reserve_query()?, self.clone());
         let run_job = move || limits.check_deadline().map_err(RpcError::from).and_then(|()| job(&chain.get_view()?));
-        self.run_job(JobClass::HeavyQuery, run_job).await
+        self.run_job(JobClass::Trace, run_job).await
     }
 
     /// Gives `replay` a simulator at the start of the finalized block with `header`.
@@ -128,7 +128,7 @@ impl Chain {
             })
         };
         let anchor = ANCHORS.get_or_insert_async(&header.anchor.hash, fetch_anchor).await?;
-        self.run_heavy_query(limits, move |view| {
+        self.run_trace_job(limits, move |view| {
             let registry = view.node.get_registry();
             Ok(parent.read_blocking(|state| replay(&mut state.start_replay(&header, &anchor, &registry)?))??)
         })
@@ -191,7 +191,7 @@ impl TracingApiServer for Chain {
         let mut tracer = GethTracer::new(options, self.create_limits()).map_err(RpcError::from)?;
         let Some(index) = index else {
             let (state, call) = self.prepare_call(&request, id, [None, None]).await?;
-            let trace = self.run_heavy_query(tracer.limits(), move |view| {
+            let trace = self.run_trace_job(tracer.limits(), move |view| {
                 let (call, registry) = (CallRequest { overrides, ..call }, view.node.get_registry());
                 Ok(state.read_blocking(|state| {
                     tracer.trace_call(&mut state.start_simulation(&call, &registry)?, &call)
@@ -225,7 +225,7 @@ impl TracingApiServer for Chain {
             let registry = view.node.get_registry();
             Ok(state.read_blocking(|state| interlane_tracing::create_access_list(state, call, &registry, limits))??)
         };
-        Ok(self.run_heavy_query(limits, create_list).await?)
+        Ok(self.run_trace_job(limits, create_list).await?)
     }
 
     async fn simulate_blocks(&self, payload: Value, block: Option<BlockId>) -> RpcResult<Box<RawValue>> {
@@ -239,7 +239,7 @@ impl TracingApiServer for Chain {
         if super::calls::is_newest_block(id) {
             environment.timestamp_ms = self.node().get_base_progress().head_timestamp_ms;
         }
-        let blocks = self.run_heavy_query(limits, move |view| {
+        let blocks = self.run_trace_job(limits, move |view| {
             let blocks = payload.block_state_calls.into_iter().map(|block| {
                 let overrides = convert_overrides(block.state_overrides, block.block_overrides)?.unwrap_or_default();
                 let calls = block.calls.into_iter().map(|call| Ok((convert_request(&call, chain_id)?, call.nonce)));
