@@ -14,7 +14,7 @@ allocation encoded by hand had no nonces: with the chain id kept, a transfer tha
 | An incomplete dump | Trust it; check Ethereum's roots | Check. geth's `dump.go` skips, without an error, a storage slot whose preimage the node lacks, and `--nocode` and `--nostorage` give valid JSON. Each would silently destroy balances |
 | Replay | Nonces alone; a rule on chain ids | Both. Nonces stop what the old chain has executed. A transaction that it has not executed yet could run on both chains, so no chain may take the id, except the rollup itself once the old chain is declared stopped |
 | Block numbers | Restart at 0; number the rollup's blocks from the old height; add an offset in the EVM | The offset. A token with vote checkpoints refuses a block number below its last one, so at 0 every transfer would revert. Numbering the blocks themselves would change every index of the history. The offset is in the state, and 0 elsewhere, so no rules version is needed |
-| Delegated wallets | Import their code | As wallets. With code, their keys could not send |
+| Delegated wallets | As plain wallets; with their code | As plain wallets at first, because their keys could not have sent. With [EIP-7702](delegations.md) they keep it |
 
 ## Measured
 
@@ -29,4 +29,4 @@ One run on 12 cores of a shared machine, without link-time optimization, with a 
 
 The JSON is streamed, but the accounts are held in memory, at about 280 bytes for each key. That dump had no state root, whose check is not in the time.
 
-`import.test.ts` moves a chain of the real anvil, and checks the root against anvil's. geth itself was not run: its formats follow its source.
+`import.test.ts` moves a chain of the real anvil, and checks the root against anvil's. geth itself was not run, because neither Debian 12 nor the conda-forge packages within reach have it. Its formats follow its source.

@@ -56,7 +56,7 @@ test("unsupported parameters are refused by name", async () => {
   for (const method of ["eth_call", "eth_estimateGas"]) {
     await assertError(url, -32602, /unknown field `nonse`/, method, request, "latest", { [from]: { nonse: "0x1" } });
     await assertError(url, -32602, /override blobBaseFee/, method, request, "latest", null, { blobBaseFee: "0x1" });
-    await assertError(url, -32000, /authorizationList/, method, { ...request, authorizationList: [] });
+    await assertError(url, -32000, /has 0 authorizations/, method, { ...request, authorizationList: [] });
     await assertError(network.base.rpcUrls[0], -32000, /does not run the precompiled/, method, { to: blake2 });
   }
 });

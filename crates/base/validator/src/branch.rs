@@ -89,7 +89,9 @@ impl Validator {
     /// `block` leads from `parent` to `settlement`.
     fn collect_posted_items(&self, parent: &Settlement, block: &Block, settlement: &Settlement) -> PostedItems {
         let has_rollup_batch = block.body.forced.iter().any(|batch| batch.chain != self.ledger_id());
-        let paid_items = has_rollup_batch.then(|| list_paid_items(&block.body.forced, &parent.registry().chains));
+        let version = parent.registry().rules.get_version_at(parent.header().finalized.height);
+        let paid_items =
+            has_rollup_batch.then(|| list_paid_items(&block.body.forced, &parent.registry().chains, version));
         let timestamp_ms = block.header.timestamp_ms;
         let describe_block = |batch: &ForcedBatch| {
             let number = settlement.get_record(settlement.find_chain(batch.chain)?)?.input.number;

@@ -16,7 +16,7 @@ pub(crate) fn find_unserved_chain(
     chains: &[ChainSpec],
     version: RulesVersion,
 ) -> Option<ChainId> {
-    let mut paid_items = list_paid_items(batches, chains);
+    let mut paid_items = list_paid_items(batches, chains, version);
     let unserved = batches.iter().find(|batch| {
         let paid = paid_items.remove(&batch.chain).unwrap_or_default();
         // It only gives the chain a block.
@@ -27,14 +27,19 @@ pub(crate) fn find_unserved_chain(
     unserved.map(|batch| batch.chain).or(paid_items.into_keys().next())
 }
 
-/// Returns the items that the ledger's batch in `batches` pays for, by rollup. `chains` starts with the ledger.
-pub(crate) fn list_paid_items(batches: &[ForcedBatch], chains: &[ChainSpec]) -> BTreeMap<ChainId, Vec<ForcedItem>> {
+/// Returns the items that the ledger's batch in `batches` pays for under `version`, by rollup. `chains` starts with the ledger.
+pub(crate) fn list_paid_items(
+    batches: &[ForcedBatch],
+    chains: &[ChainSpec],
+    version: RulesVersion,
+) -> BTreeMap<ChainId, Vec<ForcedItem>> {
     let (ledger, rollups) = (chains[0].id, &chains[1..]);
     let mut paid_items = BTreeMap::<ChainId, Vec<ForcedItem>>::new();
     for item in batches.iter().filter(|batch| batch.chain == ledger).flat_map(|batch| &batch.items) {
         if let Item::Transaction(raw) = item
             && let Ok(transaction) = UnrecoveredTransaction::decode(raw.clone(), ledger)
             && let Ok(Some(paid)) = transaction.with_sender(Address::ZERO).validate_for_ledger()
+            && paid.is_chargeable(version)
             && rollups.iter().any(|rollup| rollup.id == paid.chain)
         {
             paid_items.entry(paid.chain).or_default().push(paid);

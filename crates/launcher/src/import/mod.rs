@@ -16,9 +16,6 @@ use rayon::prelude::*;
 
 use self::json::{DumpAccount, read_dump};
 
-/// The first bytes of the code of a wallet that has delegated under EIP-7702.
-const DELEGATION_PREFIX: [u8; 3] = [0xef, 0x01, 0x00];
-
 /// Reads the accounts of `old_chain`, and checks them against every hash that `input` states.
 ///
 /// The result does not depend on the format or on the order of the accounts.
@@ -78,9 +75,11 @@ fn add_checked_account(state: &mut ImportedState, address: Address, dumped: Dump
         return Err(format!("its code has {} bytes, maximum {MAX_CODE_BYTES}", code.len()));
     }
     let account = ImportedAccount { address, nonce, balance };
-    // With code, a wallet's key could not send. Without code, nothing can read storage.
-    if code.is_empty() || code.starts_with(&DELEGATION_PREFIX) {
+    if code.is_empty() && (storage.is_empty() || nonce == 0) {
         state.wallets.extend(Some(account).filter(|_| nonce > 0 || balance > 0));
+    } else if code.is_empty() {
+        // A wallet that has cleared its delegation keeps its storage, which holds the nonces of its delegate's signatures.
+        state.contracts.push(ImportedContract { account, code_hash: Hash::ZERO, storage });
     } else {
         let code_hash = keccak256(&code);
         state.codes.entry(code_hash).or_insert(code.0);

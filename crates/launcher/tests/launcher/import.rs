@@ -1,10 +1,12 @@
 //! State dumps of other chains.
 
 use alloy_primitives::{U256, keccak256};
-use interlane_execution::{Allocation, ImportedAccount};
+use interlane_execution::{Account, Allocation, ChainState, ImportedAccount, find_delegate};
 use interlane_launcher::topology::Topology;
 use interlane_launcher::{NodeError, OldChain, import_allocations, read_allocation};
-use interlane_primitives::{Address, ChainId, GATEWAY_ADDRESS, Hash, Hashable};
+use interlane_primitives::{
+    Address, AssetSpec, ChainId, ChainSpec, GATEWAY_ADDRESS, Hash, Hashable, NetworkId, Registry,
+};
 use serde_json::{Value, json};
 
 use crate::{assert_error, read_example};
@@ -65,10 +67,18 @@ fn an_allocation_without_an_import_keeps_its_encoding_and_hash() {
 }
 
 #[test]
-fn a_delegated_wallet_keeps_control_of_its_funds() {
-    let account = json!({ "balance": "5", "nonce": 1, "code": format!("0xef0100{CONTRACT:x}") });
-    let state = read_dump(json!({ WALLET.to_string(): account })).unwrap().imported.unwrap();
-    assert_eq!((state.wallets.len(), state.contracts.len()), (1, 0));
+fn a_wallet_keeps_its_delegation_and_the_storage_of_a_cleared_one() {
+    for (code, expected) in [(format!("0xef0100{CONTRACT:x}"), Some(CONTRACT)), ("0x".into(), None)] {
+        let account = json!({ "balance": "5", "nonce": 1, "code": code, "storage": { "0x01": "0x10" } });
+        let allocation = read_dump(json!({ WALLET.to_string(): account })).unwrap();
+        let (id, genesis) = (ChainId(1), allocation.compute_genesis().unwrap());
+        let chains = vec![ChainSpec::default(), ChainSpec { id, genesis, ..ChainSpec::default() }];
+        let registry = Registry { chains, assets: vec![AssetSpec::default()], ..Registry::default() };
+        let state = ChainState::from_genesis(NetworkId::default(), &registry, id, &allocation).unwrap();
+        assert_eq!(state.get_account(WALLET), Account { has_code: expected.is_some(), nonce: 1, balance: 5 });
+        assert_eq!(find_delegate(&state.get_code(WALLET, &registry)), expected);
+        assert_eq!(state.get_storage(WALLET, U256::ONE), Hash::with_last_byte(0x10));
+    }
 }
 
 #[test]

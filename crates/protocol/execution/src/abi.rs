@@ -14,6 +14,10 @@ pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
 const INTEROPERABLE_PREFIX: [u8; 4] = [0, 1, 0, 0];
 
 sol! {
+    /// A function of the gateway that only a transaction can call. It runs a creation that was signed without a chain id.
+    #[derive(Debug, PartialEq, Eq)]
+    function deployPresigned(bytes transaction) external;
+
     /// The ERC-7786 attributes that `sendMessage` supports.
     #[derive(Debug, PartialEq, Eq)]
     interface IAttributes {

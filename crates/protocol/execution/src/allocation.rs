@@ -152,7 +152,9 @@ impl Allocation {
         let codes = codes.map(|group| &group.code).chain(imported_codes).map(|code| (keccak256(code), code.clone()));
         let codes = BTreeMap::from_iter(codes);
         let mut contracts = self.imported.iter().flat_map(|imported| &imported.contracts);
-        if let Some(contract) = contracts.find(|contract| !codes.contains_key(&contract.code_hash)) {
+        if let Some(contract) =
+            contracts.find(|contract| !contract.code_hash.is_zero() && !codes.contains_key(&contract.code_hash))
+        {
             return Err(AllocationError::MissingCode(contract.code_hash));
         }
         Ok(GenesisEntries { keys, values, codes, allocation_hash: self.compute_hash(), supplies })

@@ -15,9 +15,9 @@ use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{decode_interoperable_address, describe_revert};
-use crate::evm::{CallOutcome, Overrides};
+use crate::evm::{CallOutcome, Overrides, is_presigned_call};
 use crate::ledger::validate_ledger_recipient;
-use crate::{ChainState, TransactionError};
+use crate::{AuthorizationList, ChainState, TransactionError};
 
 /// The block whose number and time a simulated call sees. The state is the same in both.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -45,6 +45,7 @@ pub struct CallRequest {
     pub max_fee_per_gas: u128,
     pub max_priority_fee_per_gas: u128,
     pub access_list: AccessList,
+    pub authorizations: Option<Arc<AuthorizationList>>,
     pub block: CallBlock,
     /// The call runs at the later of this and the state's timestamp. An idle chain's last block can be old.
     pub timestamp_ms: u64,
@@ -98,6 +99,14 @@ impl CallRequest {
         Some((call.receiveId, message))
     }
 
+    /// Returns `false` if the call runs no contract's code on `state`, so that its gas depends only on its input and the prices.
+    pub fn may_run_code(&self, state: &ChainState) -> bool {
+        self.overrides.is_some()
+            || self.authorizations.is_some()
+            || is_presigned_call(self.to, &self.input)
+            || self.to.is_none_or(|to| state.may_have_code(to))
+    }
+
     /// Applies the checks that do not depend on the gas limit, and returns how much gas `balance` pays for.
     pub(crate) fn validate(&self, balance: U256, is_on_ledger: bool) -> Result<u64, CallError> {
         let (max_fee, priority_fee) = (self.max_fee_per_gas, self.max_priority_fee_per_gas);
@@ -121,7 +130,7 @@ impl CallRequest {
 
     pub(crate) fn to_environment(&self, chain: ChainId, gas_limit: u64) -> TxEnv {
         TxEnv {
-            tx_type: TxType::Eip1559 as u8,
+            tx_type: if self.authorizations.is_some() { TxType::Eip7702 } else { TxType::Eip1559 } as u8,
             caller: self.from,
             gas_limit,
             gas_price: self.max_fee_per_gas,
@@ -131,6 +140,11 @@ impl CallRequest {
             data: self.input.clone().into(),
             chain_id: Some(chain.0),
             access_list: self.access_list.clone(),
+            authorization_list: self
+                .authorizations
+                .as_deref()
+                .map(AuthorizationList::to_environment)
+                .unwrap_or_default(),
             ..TxEnv::default()
         }
     }

@@ -47,8 +47,7 @@ impl ChainState {
         }
         let allowance = requested_gas.min(affordable_gas).min(MAX_TRANSACTION_GAS);
         let run = |simulator: &mut Simulator, gas_limit| simulator.run_validated_call(request, gas_limit);
-        // The gas of a transfer, and of the gateway and the tokens, depends only on the input and the prices.
-        let has_code = request.overrides.is_some() || request.to.is_none_or(|to| self.may_have_code(to));
+        let has_code = request.may_run_code(self);
         let mut estimator = Estimator { start: &start, run: &run, allowance, simulated_gas: 0, fee_gas: 0 };
         // No lower limit exists, so a transfer needs one run instead of two.
         if request.input.is_empty() && !has_code && estimator.run_scenario(Scenario::default(), TRANSFER_GAS).is_ok() {

@@ -9,6 +9,7 @@ use interlane_primitives::{
 };
 use revm::context::result::EVMError;
 
+use crate::authorization::check_support;
 use crate::evm::Machine;
 use crate::gas::LOAD_GAS_PER_BYTE;
 use crate::ledger::validate_ledger_recipient;
@@ -152,12 +153,22 @@ impl<'a> BlockExecutor<'a> {
     /// Executes each batch within its declared gas.
     pub fn execute_batches(&mut self, batches: &[(&PreparedBatch, u64)]) -> Result<(), ExecutionError> {
         let mut items = Vec::with_capacity(batches.iter().map(|(batch, _)| batch.items.len()).sum());
+        let version = self.machine.gateway().registry.rules_version;
+        let has_delegations = check_support(version, self.parent.is_ledger()).is_ok();
         for &(batch, mut remaining_gas) in batches {
             // Older rules cannot decode the batch, and so take it as empty.
-            if batch.rules_version > self.machine.gateway().registry.rules_version {
+            if batch.rules_version > version {
                 continue;
             }
             for item in &batch.items {
+                let item = match item {
+                    PreparedItem::Transaction(transaction)
+                        if !has_delegations && transaction.authorizations.is_some() =>
+                    {
+                        &PreparedItem::Invalid
+                    }
+                    item => item,
+                };
                 items.push(BlockItem { item, remaining_gas });
                 remaining_gas = remaining_gas.saturating_sub(item.compute_declared_gas());
             }
@@ -207,6 +218,10 @@ impl<'a> BlockExecutor<'a> {
             Err(TransactionError::ExceedsDeclaredGas { gas_limit: transaction.gas_limit, remaining: available_gas })
         } else if self.parent.is_ledger()
             && let Err(error) = validate_ledger_recipient(transaction.to, self.machine.gateway().refusal_rules)
+        {
+            Err(error)
+        } else if let Err(error) =
+            transaction.check_rules(self.machine.gateway().registry.rules_version, self.parent.is_ledger())
         {
             Err(error)
         } else if self.has_transfer_path

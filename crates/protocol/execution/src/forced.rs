@@ -7,6 +7,7 @@ use interlane_primitives::{ChainId, Item, RulesVersion, codec};
 
 use crate::abi::GATEWAY_ADDRESS;
 use crate::abi::IGateway::{forceIncludeCall, forceTransactionCall};
+use crate::authorization::{SET_CODE_TYPE, check_support};
 use crate::gas::{GAS_PARAMETERS, PRECOMPILE_BYTE_GAS, PRECOMPILE_CALL_GAS, compute_forced_inclusion_gas};
 use crate::ledger::validate_ledger_recipient;
 use crate::{Transaction, TransactionError, UnrecoveredTransaction};
@@ -42,15 +43,27 @@ impl ForcedItem {
         }
         Ok(Some(Self { chain, item, declared_gas }))
     }
+
+    /// Returns whether the ledger takes a fee for the item under the rules `version`. Otherwise its call reverts.
+    pub fn is_chargeable(&self, version: RulesVersion) -> bool {
+        check_transaction_type(&self.item, version).is_ok()
+    }
 }
 
-/// Checks that the rules `version` can decode `item`. Otherwise a chain would skip the whole batch that holds it.
+fn check_transaction_type(item: &Item, version: RulesVersion) -> Result<(), TransactionError> {
+    match item {
+        Item::Transaction(raw) if raw.first() == Some(&SET_CODE_TYPE) => check_support(version, false),
+        _ => Ok(()),
+    }
+}
+
+/// Checks that the rules `version` can decode `item`. Otherwise a chain would skip it, or the whole batch that holds it.
 pub fn check_item_version(item: &Item, version: RulesVersion) -> Result<(), TransactionError> {
     let (RulesVersion(required), RulesVersion(active)) = (item.get_rules_version(), version);
     if required > active {
         return Err(describe_error(format!("its encoding needs rules version {required}, active version {active}")));
     }
-    Ok(())
+    check_transaction_type(item, version).map_err(describe_error)
 }
 
 fn describe_error(error: impl ToString) -> TransactionError {
@@ -63,6 +76,7 @@ impl Transaction {
     /// The caller checks that the item's chain is a registered rollup.
     pub fn validate_for_ledger(&self) -> Result<Option<ForcedItem>, TransactionError> {
         validate_ledger_recipient(self.to, RulesVersion::NEWEST)?;
+        self.check_rules(RulesVersion::NEWEST, true)?;
         if self.to != Some(GATEWAY_ADDRESS) {
             return Ok(None);
         }

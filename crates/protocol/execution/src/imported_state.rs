@@ -32,10 +32,11 @@ pub struct ImportedAccount {
     pub balance: Amount,
 }
 
-/// An account that has code.
+/// An account that has code or storage, which can be a wallet under EIP-7702.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct ImportedContract {
     pub account: ImportedAccount,
+    /// Zero if it has no code.
     pub code_hash: Hash,
     /// Slots and their values.
     pub storage: Vec<(Hash, Hash)>,
@@ -69,7 +70,9 @@ impl ImportedState {
                     .map(|&(slot, value)| (derive_storage_key(account.address, slot.into()), value))
                     .collect::<Vec<_>>()
             });
-            [derive_entry(account, true), (derive_code_hash_key(account.address), *code_hash)].into_iter().chain(slots)
+            [derive_entry(account, !code_hash.is_zero()), (derive_code_hash_key(account.address), *code_hash)]
+                .into_iter()
+                .chain(slots)
         });
         let offset =
             (derive_storage_key(GATEWAY_ADDRESS, BLOCK_OFFSET_SLOT), U256::from(self.last_block_number).into());

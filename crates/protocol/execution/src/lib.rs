@@ -11,6 +11,7 @@
 
 pub mod abi;
 mod allocation;
+mod authorization;
 mod block;
 mod call;
 mod code_store;
@@ -44,14 +45,16 @@ mod transaction;
 mod wallet;
 
 pub use allocation::*;
+pub use authorization::{AuthorizationList, SET_CODE_TYPE, bound_authorization_count, find_delegate};
 pub use block::*;
 pub use call::*;
 pub use code_store::{AnalyzedCode, CodeStore};
-pub use create2_deployer::CREATE2_DEPLOYER_ADDRESS;
+pub use create2_deployer::{CREATE2_DEPLOYER_ADDRESS, SAFE_FACTORY_ADDRESS};
 pub use error::*;
 pub use estimate::estimate_message_gas;
 pub use evm::{
-    AccessRecorder, AccessedState, AccountOverride, BlockOverrides, CallOutcome, EvmContext, Overrides, Tracer,
+    AccessRecorder, AccessedState, AccountOverride, BlockOverrides, CallOutcome, EvmContext, MULTICALL3_DEPLOYER,
+    MULTICALL3_TRANSACTION_HASH, Overrides, Tracer,
 };
 pub use executor::{BaseView, ExecutedBlock};
 pub use forced::*;

@@ -66,6 +66,11 @@ fn add_transaction(reads: &mut Vec<PredictedRead>, transaction: &Transaction, re
     let &Transaction { sender, to, ref input, .. } = transaction;
     let get_address_argument = |index: usize| input.get(4 + 32 * index + 12..)?.first_chunk().map(Address::from);
     reads.push(PredictedRead::new(AssetIndex::NATIVE, sender));
+    reads.extend(transaction.iter_authorities().map(|holder| PredictedRead {
+        asset: AssetIndex::NATIVE,
+        holder,
+        is_called: true,
+    }));
     let Some(to) = to else { return };
     if to == GATEWAY_ADDRESS {
         let asset = get_address_argument(2).and_then(|address| registry.find_token(address));

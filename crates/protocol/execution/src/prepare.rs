@@ -135,6 +135,9 @@ fn prepare_entries(network_id: NetworkId, entries: &mut [Entry]) {
     }
     let (transactions, hints, outputs) = pending;
     for (output, recovered) in outputs.into_iter().zip(UnrecoveredTransaction::recover_hinted(transactions, &hints)) {
+        if let Some(authorizations) = recovered.as_ref().and_then(|transaction| transaction.authorizations.as_ref()) {
+            authorizations.recover_authorities();
+        }
         **output = recovered.map_or(PreparedItem::Invalid, PreparedItem::Transaction);
     }
 }

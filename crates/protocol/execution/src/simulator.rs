@@ -11,6 +11,7 @@ use interlane_primitives::{
 use revm::context::result::EVMError;
 use revm::context::{BlockEnv, JournalTr};
 
+use crate::authorization::check_support;
 use crate::delivery::create_message_receipt;
 use crate::evm::Machine;
 use crate::gas::{MAX_CALL_GAS, compute_message_gas};
@@ -137,6 +138,10 @@ impl Simulator {
         gas_limit: u64,
     ) -> Result<CallOutcome, CallError> {
         let context = self.machine.context();
+        if let Some(authorizations) = &request.authorizations {
+            check_support(context.chain.registry.rules_version, context.chain.is_ledger)?;
+            authorizations.check_replay_protection(request.from)?;
+        }
         context.block.basefee = if request.max_fee_per_gas > 0 { self.base_fee } else { 0 };
         let transaction = request.to_environment(context.chain.chain, gas_limit);
         self.machine.run_transaction(transaction).map_err(|error| match error {

@@ -108,7 +108,7 @@ impl EntryDecoder {
     /// Checks an entry, and returns it if it belongs to the trie.
     pub fn decode_entry(&mut self, key: &[u8], value: &[u8]) -> Result<Option<(Hash, Hash)>, RestoreError> {
         if let (Ok(key), Ok(value)) = (Hash::try_from(key), Hash::try_from(value)) {
-            self.used_code_hashes.extend(KeyKind::CodeHash.matches(&key).then_some(value));
+            self.used_code_hashes.extend(find_code_hash(&(key, value)));
             return Ok(Some((key, value)));
         } else if let Some(channel) = decode_channel_entry(key, value) {
             self.channels.push(channel?);
@@ -179,9 +179,9 @@ pub fn summarize_checkpoint(checkpoint: &[u8]) -> Result<CheckpointSummary, Deco
     })
 }
 
-/// Returns the hash of the code that the trie entry names, if it names one.
+/// Returns the hash of the code that the trie entry names, if it names one. A cleared delegation leaves zero.
 pub fn find_code_hash((key, value): &(Hash, Hash)) -> Option<Hash> {
-    KeyKind::CodeHash.matches(key).then_some(*value)
+    (KeyKind::CodeHash.matches(key) && !value.is_zero()).then_some(*value)
 }
 
 impl ChainState {

@@ -9,7 +9,7 @@ use alloy_eips::eip2930::AccessList;
 use alloy_primitives::{U256, keccak256};
 use alloy_rlp::Encodable;
 use interlane_primitives::limits::MAX_TRANSACTION_BYTES;
-use interlane_primitives::{Address, Bytes, ChainId, Hash, LOWEST_BASE_FEE};
+use interlane_primitives::{Address, Bytes, ChainId, Hash, LOWEST_BASE_FEE, RulesVersion};
 use interlane_signatures::{
     SignerHint, compute_keccak_hashes, recover_and_create_hints, recover_signer, recover_with_hints,
 };
@@ -17,6 +17,8 @@ use revm::context::TxEnv;
 use revm::context::result::InvalidTransaction;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
+use crate::authorization::{AuthorizationList, check_support};
+use crate::evm::is_reserved_nonce;
 use crate::gas::{GAS_PARAMETERS, MAX_TRANSACTION_GAS};
 
 /// Why a transaction cannot run. Where Ethereum clients have a usual wording, the message starts with it, because
@@ -27,8 +29,23 @@ pub enum TransactionError {
     TooLarge { actual: usize },
     #[error("malformed transaction: {0}")]
     Malformed(String),
-    #[error("transaction type not supported: type {0}, expected 0, 1 or 2")]
+    #[error("transaction type not supported: type {0}, expected 0, 1, 2 or 4")]
     UnsupportedType(u8),
+    #[error(
+        "transaction type not supported: type 4 needs rules version {}, active version {}",
+        interlane_primitives::Feature::Delegations.get_version().0, .0.0
+    )]
+    InactiveDelegations(RulesVersion),
+    #[error("transaction type not supported: the base ledger has no contracts, so send type 4 on a rollup")]
+    DelegationOnLedger,
+    #[error("an EIP-7702 transaction has {actual} authorizations, expected 1 to {maximum}")]
+    AuthorizationCount { maximum: usize, actual: usize },
+    #[error(
+        "authorization {index} has chain id 0, so anybody could repeat it on other rollups: sign it for chain id {expected}"
+    )]
+    UnprotectedAuthorization { index: usize, expected: ChainId },
+    #[error("nonce 0 of {0} is reserved for the creation of Multicall3")]
+    ReservedNonce(Address),
     #[error("only replay-protected (EIP-155) transactions allowed")]
     MissingChainId,
     #[error("invalid chain id: expected {expected}, actual {actual}")]
@@ -90,7 +107,7 @@ pub(crate) struct IntrinsicGas {
 }
 
 /// A transaction that passed every stateless check, with its recovered sender.
-#[derive(Clone, Debug, Eq)]
+#[derive(Clone, Debug)]
 #[non_exhaustive]
 pub struct Transaction {
     /// The EIP-2718 encoding.
@@ -109,10 +126,14 @@ pub struct Transaction {
     pub value: U256,
     pub input: alloy_primitives::Bytes,
     pub access_list: AccessList,
+    /// Present in a transaction of type 4.
+    pub authorizations: Option<Arc<AuthorizationList>>,
     pub(crate) intrinsic_gas: IntrinsicGas,
     /// Lets other nodes check `sender` faster. Only the node that admitted the transaction has one.
     pub signer_hint: Option<Arc<SignerHint>>,
 }
+
+impl Eq for Transaction {}
 
 /// Ignores the hint. The remaining fields are decoded from `raw`.
 impl PartialEq for Transaction {
@@ -138,6 +159,28 @@ impl Transaction {
         offered.min(self.max_fee_per_gas)
     }
 
+    /// Applies the stateless checks that depend on the sender and on the chain's rules `version`.
+    #[inline]
+    pub fn check_rules(&self, version: RulesVersion, is_on_ledger: bool) -> Result<(), TransactionError> {
+        if is_reserved_nonce(self.sender, self.nonce, version) && !is_on_ledger {
+            return Err(TransactionError::ReservedNonce(self.sender));
+        }
+        let Some(authorizations) = &self.authorizations else { return Ok(()) };
+        check_support(version, is_on_ledger)?;
+        authorizations.check_replay_protection(self.sender)
+    }
+
+    /// Returns the nonce of the sender's next transaction. Each of its own valid authorizations uses one.
+    pub fn compute_next_nonce(&self) -> u64 {
+        let nonce = self.nonce.saturating_add(1);
+        self.authorizations.as_ref().map_or(nonce, |authorizations| authorizations.advance_nonce(self.sender, nonce))
+    }
+
+    /// Returns the wallets whose nonces the authorizations may use, with repeats.
+    pub fn iter_authorities(&self) -> impl Iterator<Item = Address> {
+        self.authorizations.iter().flat_map(|authorizations| authorizations.recover_authorities()).flatten().copied()
+    }
+
     pub(crate) fn to_environment(&self) -> TxEnv {
         self.to_environment_with(self.input.clone())
     }
@@ -159,7 +202,11 @@ impl Transaction {
             gas_priority_fee: self.max_priority_fee_per_gas,
             blob_hashes: Vec::new(),
             max_fee_per_blob_gas: 0,
-            authorization_list: Vec::new(),
+            authorization_list: self
+                .authorizations
+                .as_deref()
+                .map(AuthorizationList::to_environment)
+                .unwrap_or_default(),
         }
     }
 }
@@ -268,6 +315,8 @@ impl UnrecoveredTransaction {
             to: envelope.to(),
             value: envelope.value(),
             access_list: envelope.access_list().cloned().unwrap_or_default(),
+            authorizations: (envelope.authorization_list())
+                .map(|signed| Arc::new(AuthorizationList::from_checked(signed.to_vec(), chain))),
             intrinsic_gas,
             signer_hint: None,
         }
@@ -299,6 +348,7 @@ fn describe_decode_error(mut raw: &[u8], error: Eip2718Error) -> TransactionErro
 /// Returns the input of `envelope` as a part of its encoding `raw`, which saves a long-lived allocation.
 fn slice_input(raw: &Bytes, envelope: &TxEnvelope) -> Bytes {
     // The input is followed by the access list, if the type has one, and by the signature's `v`, `r` and `s`.
+    // Authorizations would follow too, so that rare type keeps a copy.
     let signature = envelope.signature();
     let length_before_r = match envelope.access_list() {
         Some(access_list) => access_list.length() + signature.v().length(),
@@ -310,8 +360,8 @@ fn slice_input(raw: &Bytes, envelope: &TxEnvelope) -> Bytes {
 }
 
 fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<IntrinsicGas, TransactionError> {
-    // Blob fees burn the native asset, and an EIP-7702 authorization changes the nonce of another account.
-    if envelope.is_eip4844() || envelope.is_eip7702() {
+    // Blob fees burn the native asset.
+    if envelope.is_eip4844() {
         return Err(TransactionError::UnsupportedType(envelope.tx_type() as u8));
     }
     let actual = ChainId(envelope.chain_id().ok_or(TransactionError::MissingChainId)?);
@@ -328,6 +378,8 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<IntrinsicG
     if envelope.is_create() && envelope.input().len() > MAX_INITCODE_SIZE {
         return Err(TransactionError::InitCodeTooLarge { actual: envelope.input().len() });
     }
+    let authorization_count = envelope.authorization_list().map(<[_]>::len);
+    authorization_count.map(AuthorizationList::check_count).transpose()?;
     let access_list = envelope.access_list().map_or(&[][..], |list| &list.0);
     let slot_count = access_list.iter().map(|item| item.storage_keys.len() as u64).sum();
     let gas = GAS_PARAMETERS.initial_tx_gas(
@@ -335,7 +387,7 @@ fn validate_envelope(envelope: &TxEnvelope, chain: ChainId) -> Result<IntrinsicG
         envelope.is_create(),
         access_list.len() as u64,
         slot_count,
-        0,
+        authorization_count.unwrap_or(0) as u64,
         None,
     );
     let minimum = gas.initial_total_gas().max(gas.floor_gas());

@@ -1,7 +1,8 @@
 //! An Ethereum key that signs transactions, for clients, load generators and tests.
 
-use alloy_consensus::{SignableTransaction, TxEip1559};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702};
 use alloy_eips::eip2718::Encodable2718;
+use alloy_eips::eip7702::{Authorization, SignedAuthorization};
 use alloy_primitives::{Signature, U256};
 use interlane_primitives::{Address, Bytes, ChainId, Hash, LOWEST_BASE_FEE};
 use secp256k1::ecdsa::RecoveryId;
@@ -83,6 +84,35 @@ impl Wallet {
             ..TxEip1559::default()
         };
         let signature = self.create_signature(transaction.signature_hash(), entropy);
+        transaction.into_signed(signature).encoded_2718().into()
+    }
+
+    /// Signs the delegation of this wallet to `delegate` on `chain`, which uses `nonce`. Address zero clears it.
+    pub fn sign_authorization(&self, chain: ChainId, delegate: Address, nonce: u64) -> SignedAuthorization {
+        let authorization = Authorization { chain_id: U256::from(chain.0), address: delegate, nonce };
+        let signature = self.sign_hash(authorization.signature_hash());
+        authorization.into_signed(signature)
+    }
+
+    /// Returns the signed EIP-7702 encoding of `transaction`, which cannot be a creation.
+    pub fn sign_with_authorizations(
+        &self,
+        transaction: UnsignedTransaction,
+        authorization_list: Vec<SignedAuthorization>,
+    ) -> Bytes {
+        let transaction = TxEip7702 {
+            chain_id: transaction.chain.0,
+            nonce: transaction.nonce,
+            gas_limit: transaction.gas_limit,
+            max_fee_per_gas: transaction.fee_cap,
+            max_priority_fee_per_gas: transaction.priority_fee,
+            to: transaction.to.expect("a transaction with authorizations has a recipient"),
+            value: transaction.value,
+            input: transaction.input,
+            authorization_list,
+            ..TxEip7702::default()
+        };
+        let signature = self.sign_hash(transaction.signature_hash());
         transaction.into_signed(signature).encoded_2718().into()
     }
 

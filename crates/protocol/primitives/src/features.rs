@@ -93,6 +93,10 @@ define_features! {
         CertifiedHistory,
         /// A block's receipts root also covers the fields that its receipts' leaves omit.
         ReceiptDetails,
+        /// A wallet on a rollup can delegate to a contract's code, with an EIP-7702 transaction.
+        Delegations,
+        /// Each rollup has Safe's singleton factory, and runs a creation without a chain id for a sponsor.
+        StandardDeployers,
     }
 }
 

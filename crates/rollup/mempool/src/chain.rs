@@ -161,7 +161,13 @@ impl ChainPool {
             self.overload.apply_executed(iter_hashes(receipts));
         }
         let nonces = iter_transactions(&block.receipts).map(|transaction| (transaction.sender, transaction.nonce));
-        self.update_pool(|pool| pool.apply_executed(nonces, executed_at));
+        // A receipt does not show which authorizations were valid, so their signers' nonces come from the state.
+        let authorities = Vec::from_iter(iter_transactions(&block.receipts).flat_map(Transaction::iter_authorities));
+        let state = authorities.first().and_then(|_| self.source.get_tip_state());
+        let accounts = state.map(|state| state.get_accounts(authorities.iter().copied())).unwrap_or_default();
+        let authorized = (authorities.into_iter().zip(accounts))
+            .filter_map(|(authority, account)| Some((authority, account.nonce.checked_sub(1)?)));
+        self.update_pool(|pool| pool.apply_executed(nonces.chain(authorized), executed_at));
     }
 
     /// Removes the transactions whose nonces `block` has used.

@@ -38,6 +38,8 @@ pub enum Overload {
     NewSender,
     #[error("the sender has more than {limit} bytes in a transaction pool that is half full")]
     SenderShareFull { limit: usize },
+    #[error("a delegated sender has more than {limit} transactions and authorizations behind its next transaction")]
+    DelegatedSenderFull { limit: usize },
     #[error("nonce {nonce} of the sender was refused, and must be sent again first")]
     PredecessorRefused { nonce: u64 },
     #[error("the chain has a backlog of this client address")]
@@ -62,6 +64,7 @@ impl Overload {
         match self {
             Self::NewSender => "new_sender",
             Self::SenderShareFull { .. } => "sender_share_full",
+            Self::DelegatedSenderFull { .. } => "delegated_sender_full",
             Self::PredecessorRefused { .. } => "predecessor_refused",
             Self::ClientBacklog => "client_backlog",
             Self::GapTooLarge { .. } => "gap_too_large",
@@ -114,6 +117,9 @@ pub enum AdmissionError {
         "replacement transaction underpriced: nonce {nonce} of {sender} has already been sent to a sequencer, or the priority fee is not 10% higher"
     )]
     NonceInUse { sender: Address, nonce: u64 },
+    /// As with [`Self::NonceInUse`], another node may have admitted the refused transaction.
+    #[error("nonce too low: a pending transaction of {sender} has an authorization that uses nonce {nonce}")]
+    NonceInAuthorization { sender: Address, nonce: u64 },
     #[error("max fee per gas less than block base fee: max fee {actual}, base fee after the queued work {expected}")]
     FeeCapTooLow { expected: u64, actual: u128 },
     #[error("insufficient funds for gas * price + value: expected {expected}, actual {actual}")]
@@ -134,6 +140,7 @@ impl AdmissionError {
                 | Self::Frozen(_)
                 | Self::NonceUsedSpeculatively(_)
                 | Self::NonceInUse { .. }
+                | Self::NonceInAuthorization { .. }
         )
     }
 }

@@ -118,6 +118,7 @@ impl From<AdmissionError> for RpcError {
             }
             AdmissionError::Overloaded(_)
             | AdmissionError::NonceUsedSpeculatively(_)
+            | AdmissionError::NonceInAuthorization { .. }
             | AdmissionError::NonceInUse { .. } => ErrorCode::Overloaded,
             AdmissionError::NonceTooLow { .. } => ErrorCode::NonceTooLow,
             _ => ErrorCode::InvalidInput,

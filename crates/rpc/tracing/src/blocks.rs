@@ -1,14 +1,16 @@
 //! `eth_simulateV1`: calls in a sequence of simulated blocks.
 
 use alloy_consensus::transaction::Recovered;
-use alloy_consensus::{EMPTY_ROOT_HASH, SignableTransaction, TxEip1559, TxEnvelope};
+use alloy_consensus::{EMPTY_ROOT_HASH, SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
 use alloy_primitives::{Address, Log, Signature, U256, logs_bloom};
 use alloy_rpc_types_eth::simulate::{MAX_SIMULATE_BLOCKS, SimCallResult, SimulateError, SimulatedBlock};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Transaction};
 use alloy_sol_types::SolEvent;
 use interlane_execution::abi::IERC20::Transfer;
 use interlane_execution::gas::{BLOCK_GAS_LIMIT, MAX_CALL_GAS};
-use interlane_execution::{CallError, CallRequest, ChainState, EvmContext, Overrides, Simulator, TransactionError};
+use interlane_execution::{
+    AuthorizationList, CallError, CallRequest, ChainState, EvmContext, Overrides, Simulator, TransactionError,
+};
 use revm::Inspector;
 use revm::context::JournalTr;
 use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
@@ -136,13 +138,36 @@ fn simulate_block(
             access_list: request.access_list,
             input: request.input.into(),
         };
-        // With the sender as `r`, equal calls of two senders have different hashes.
-        let signature = Signature::new(request.from.into_word().into(), U256::ZERO, false);
-        transactions.push(Recovered::new_unchecked(TxEnvelope::from(transaction.into_signed(signature)), request.from));
+        transactions.push(create_envelope(transaction, request.authorizations.as_deref(), request.from));
         calls.push(call);
     }
     header.logs_bloom = logs_bloom(calls.iter().flat_map(|call| &call.logs).map(|log| &log.inner));
     Ok(assemble_block(Header::new(header), transactions, calls, simulation.has_full_transactions))
+}
+
+fn create_envelope(
+    fields: TxEip1559,
+    authorizations: Option<&AuthorizationList>,
+    sender: Address,
+) -> Recovered<TxEnvelope> {
+    // With the sender as `r`, equal calls of two senders have different hashes.
+    let signature = Signature::new(sender.into_word().into(), U256::ZERO, false);
+    let Some((authorizations, to)) = authorizations.zip(fields.to.into_to()) else {
+        return Recovered::new_unchecked(fields.into_signed(signature).into(), sender);
+    };
+    let transaction = TxEip7702 {
+        chain_id: fields.chain_id,
+        nonce: fields.nonce,
+        gas_limit: fields.gas_limit,
+        max_fee_per_gas: fields.max_fee_per_gas,
+        max_priority_fee_per_gas: fields.max_priority_fee_per_gas,
+        to,
+        value: fields.value,
+        access_list: fields.access_list,
+        authorization_list: authorizations.signed().to_vec(),
+        input: fields.input,
+    };
+    Recovered::new_unchecked(transaction.into_signed(signature).into(), sender)
 }
 
 fn validate_call(

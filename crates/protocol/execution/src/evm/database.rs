@@ -5,20 +5,21 @@ use std::convert::Infallible;
 use std::sync::Arc;
 
 use alloy_primitives::U256;
-use interlane_primitives::{Address, AssetIndex, Hash, Message};
+use alloy_primitives::map::AddressSet;
+use interlane_primitives::{Address, AssetIndex, Feature, Hash, Message};
 use revm::Database;
 use revm::state::{AccountInfo, Bytecode, EvmState};
 
 use super::balance_table::{BalanceEntry, BalanceTable, Location};
 use super::block_hashes::BlockHashCache;
-use crate::create2_deployer::CREATE2_DEPLOYER_ADDRESS;
+use crate::create2_deployer::find_deployer_feature;
 use crate::emulation::get_precompile_code;
 use crate::executor::BlockItem;
 use crate::layout::{self, Account, decode_balance};
 use crate::prefetch::{PredictedRead, predict_message_reads, predict_reads};
 use crate::registry_view::RegistryView;
 use crate::supply::SupplyChanges;
-use crate::{ChainState, ExecutionError, StateChanges};
+use crate::{ChainState, ExecutionError, StateChanges, find_delegate};
 
 /// A block keeps at most this much of the code that its finished transactions have loaded.
 const MAX_RETAINED_CODE_BYTES: usize = 4 << 20;
@@ -49,6 +50,8 @@ pub struct StateDatabase {
     pub(crate) missing_keys: Option<Vec<Hash>>,
     /// The code that a simulation has overridden, by hash.
     pub(crate) overridden_codes: BTreeMap<Hash, Bytecode>,
+    /// The wallets whose delegations the block has set or cleared.
+    pub(crate) authorities: AddressSet,
 }
 
 impl StateDatabase {
@@ -64,6 +67,7 @@ impl StateDatabase {
             disk_read_count: 0,
             missing_keys: None,
             overridden_codes: BTreeMap::new(),
+            authorities: AddressSet::default(),
         }
     }
 
@@ -110,7 +114,7 @@ impl StateDatabase {
     }
 
     fn has_constant_code(&self, address: Address) -> bool {
-        self.registry.is_precompile(address) || address == CREATE2_DEPLOYER_ADDRESS
+        self.registry.is_precompile(address) || find_deployer_feature(address).is_some()
     }
 
     /// Returns the balance of `holder` to revm, which loads each one at most once.
@@ -128,8 +132,9 @@ impl StateDatabase {
         }
         self.loaded_code_bytes = 0;
         for (&address, account) in accounts {
-            // The code store lacks the constant code, so revm could not load it again.
-            if !account.is_created() && !account.info.is_empty_code_hash() && !self.has_constant_code(address) {
+            // The code store lacks the block's own code and the constant code, so revm could not load those again.
+            let is_new = account.is_created() || self.authorities.contains(&address);
+            if !is_new && !account.info.is_empty_code_hash() && !self.has_constant_code(address) {
                 account.info.code = None;
                 account.set_current_info_as_original();
             }
@@ -197,6 +202,12 @@ impl StateDatabase {
             let account = &accounts[&holder];
             (nonce, balance) = (account.info.nonce, account.info.balance);
             has_code |= account.is_created() && self.collect_new_contract(holder, account, changes);
+            if self.authorities.contains(&holder) {
+                has_code = self.collect_code(holder, &account.info, changes);
+                if !has_code {
+                    self.write_unloaded(changes, layout::derive_code_hash_key(holder), Hash::ZERO);
+                }
+            }
         }
         let balance = balance.try_into().map_err(|_| ExecutionError::BalanceOverflow(holder))?;
         Ok(Account { has_code, nonce, balance }.encode())
@@ -209,17 +220,20 @@ impl StateDatabase {
         account: &revm::state::Account,
         changes: &mut StateChanges,
     ) -> bool {
-        let code = account.info.code.as_ref().filter(|code| !code.is_empty());
-        if let Some(code) = code {
-            let hash = account.info.code_hash;
-            self.parent.0.context.codes.insert(hash, code.original_bytes().0);
-            changes.insert_code(hash, code.original_bytes().0);
-            self.write_unloaded(changes, layout::derive_code_hash_key(address), hash);
-        }
+        let has_code = self.collect_code(address, &account.info, changes);
         for (&slot, value) in account.storage.iter().filter(|(_, value)| !value.present_value.is_zero()) {
             self.write_unloaded(changes, layout::derive_storage_key(address, slot), value.present_value.into());
         }
-        code.is_some()
+        has_code
+    }
+
+    /// Writes the code that the block has given the account at `address`. Returns whether it has any.
+    fn collect_code(&self, address: Address, info: &AccountInfo, changes: &mut StateChanges) -> bool {
+        let Some(code) = info.code.as_ref().filter(|code| !code.is_empty()) else { return false };
+        self.parent.0.context.codes.insert(info.code_hash, code.original_bytes().0);
+        changes.insert_code(info.code_hash, code.original_bytes().0);
+        self.write_unloaded(changes, layout::derive_code_hash_key(address), info.code_hash);
+        true
     }
 
     fn read_value(&mut self, key: Hash) -> Hash {
@@ -266,7 +280,11 @@ impl Database for StateDatabase {
         }
         let code = self.parent.0.context.codes.get(&hash).expect("the code store holds every code hash of the state");
         self.loaded_code_bytes += code.0.len();
-        Ok(code.0)
+        // Under earlier rules, such code from a genesis is an invalid instruction.
+        let delegate = find_delegate(code.0.original_byte_slice());
+        let delegate =
+            delegate.filter(|_| self.registry.rules_version.has(Feature::Delegations) && !self.parent.is_ledger());
+        Ok(delegate.map_or(code.0, Bytecode::new_eip7702))
     }
 
     fn storage(&mut self, address: Address, slot: U256) -> Result<U256, Infallible> {

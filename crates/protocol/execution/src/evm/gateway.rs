@@ -306,10 +306,11 @@ fn can_spend_payment(call: &mut PrecompileCall, recipient: Address, is_on_ledger
     if is_ethereum_precompile(recipient) || is_asset_address(recipient) {
         return false;
     }
-    // A contract's address has no private key, and nothing can be deployed on the ledger.
+    // A contract's address has no private key, and nothing can be deployed on the ledger. A delegated wallet has one.
     !is_on_ledger || {
-        let Ok(account) = call.journal.load_account(recipient);
-        account.info.is_empty_code_hash() && !account.is_created_locally()
+        let Ok(account) = call.journal.load_account_with_code(recipient);
+        let is_delegated = account.info.code.as_ref().is_some_and(|code| code.is_eip7702());
+        (account.info.is_empty_code_hash() || is_delegated) && !account.is_created_locally()
     }
 }
 
@@ -335,7 +336,9 @@ fn charge_forced_inclusion(call: &mut PrecompileCall) -> Result<(), Failure> {
     if !call.gateway.is_ledger {
         return Err(IGateway::LedgerOnly.into());
     }
-    let forced = ForcedItem::decode(call.input).ok().flatten().ok_or(IGateway::InvalidForcedItem)?;
+    let forced = ForcedItem::decode(call.input).ok().flatten();
+    let forced = forced.filter(|forced| forced.is_chargeable(call.gateway.registry.rules_version));
+    let forced = forced.ok_or(IGateway::InvalidForcedItem)?;
     call.charge_write(compute_forced_inclusion_gas(forced.declared_gas))?;
     let rollup = call.gateway.registry.find_chain(forced.chain).filter(|&index| index != ChainIndex::LEDGER);
     rollup.map(drop).ok_or(IGateway::UnknownChain { chainId: forced.chain.0 }.into())

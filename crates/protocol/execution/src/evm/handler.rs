@@ -7,9 +7,11 @@ use revm::context::result::HaltReason;
 use revm::context::{Cfg, JournalTr};
 use revm::handler::{EvmTr, FrameResult, Handler, ItemOrResult, post_execution};
 use revm::interpreter::interpreter_action::FrameInit;
-use revm::interpreter::{InstructionResult, InterpreterAction};
+use revm::interpreter::{GasTracker, InstructionResult, InterpreterAction};
 
+use super::delegation::apply_authorizations;
 use super::interpreter::run_interpreter;
+use super::presigned::{restore_nonce, start_presigned_creation};
 use super::recreation::Recreation;
 use super::self_destruct::clear_destroyed_accounts;
 use super::tracing::run_traced_frames;
@@ -27,7 +29,15 @@ impl Handler for ChainHandler {
     type Error = EvmError;
     type HaltReason = HaltReason;
 
-    fn run_exec_loop(&mut self, evm: &mut ChainEvm, first_frame: FrameInit) -> Result<FrameResult, EvmError> {
+    fn apply_eip7702_auth_list(&self, evm: &mut ChainEvm, _: &mut GasTracker) -> Result<Option<u64>, EvmError> {
+        apply_authorizations(&mut evm.ctx).map(Some)
+    }
+
+    fn run_exec_loop(&mut self, evm: &mut ChainEvm, mut first_frame: FrameInit) -> Result<FrameResult, EvmError> {
+        let presigner = match start_presigned_creation(&mut evm.ctx, &mut first_frame) {
+            Ok(presigner) => presigner,
+            Err(refusal) => return Ok(*refusal),
+        };
         let checkpoint = evm.ctx.journaled_state.checkpoint();
         let mut frame_result = match evm.inspector.take() {
             None => run_frames(evm, first_frame, &mut UntracedFrames)?,
@@ -41,6 +51,9 @@ impl Handler for ChainHandler {
             result.output = IGateway::UnexpectedReturnValue.abi_encode().into();
         } else {
             evm.ctx.journaled_state.checkpoint_commit();
+        }
+        if let Some(signer) = presigner.filter(|_| !result.is_ok()) {
+            restore_nonce(&mut evm.ctx, signer);
         }
         // revm skips `refund` for a system call, and so would subtract the whole counter.
         if evm.ctx.tx.caller == GATEWAY_ADDRESS && evm.ctx.chain.registry.rules_version.has(Feature::CappedCallRefunds)

@@ -10,6 +10,8 @@ use revm::interpreter::{CallInputs, CallScheme, Gas, InstructionResult, Interpre
 use revm::primitives::AddressSet;
 use revm::primitives::hardfork::SpecId;
 
+use super::delegation::is_delegated_to_precompile;
+use super::presigned::is_presigned_call;
 use super::prices::get_precompile_factor;
 use super::{EvmContext, GatewayState, StateJournal, encode_log, gateway, token};
 use crate::abi::IGateway;
@@ -36,7 +38,7 @@ pub struct PrecompileCall<'a> {
     /// Already moved to the precompile's account.
     pub value: U256,
     pub input: &'a [u8],
-    /// Whether the transaction's sender is the caller.
+    /// Whether this is the transaction's own call. The code of a delegated sender can make many others.
     pub is_direct: bool,
     is_static: bool,
     gas: Gas,
@@ -151,6 +153,10 @@ impl PrecompileProvider<EvmContext> for Precompiles {
         let address = inputs.bytecode_address;
         let asset = context.chain.registry.find_token(address);
         if asset.is_none() && address != GATEWAY_ADDRESS {
+            if is_delegated_to_precompile(context, address) {
+                let gas = Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir);
+                return Ok(Some(InterpreterResult::new(InstructionResult::Stop, Default::default(), gas)));
+            }
             return self.run_ethereum_precompile(context, inputs);
         }
         let input = inputs.input.as_bytes_local(&context.local);
@@ -160,7 +166,9 @@ impl PrecompileProvider<EvmContext> for Precompiles {
             caller: inputs.caller,
             value: inputs.call_value(),
             input: &input,
-            is_direct: inputs.caller == context.tx.caller,
+            is_direct: inputs.caller == context.tx.caller
+                && context.tx.kind.to() == Some(&address)
+                && !is_presigned_call(Some(address), &context.tx.data),
             is_static: inputs.is_static,
             gas: Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir),
         };

@@ -34,7 +34,8 @@ impl Machine {
     /// Returns `None`, and has no effect, unless `transaction` is a transfer that succeeds.
     pub fn run_transfer(&mut self, transaction: &Transaction) -> Option<CallOutcome> {
         let (context, sender) = (&mut self.0.ctx, transaction.sender);
-        let to = transaction.to.filter(|_| transaction.access_list.is_empty())?;
+        let to =
+            transaction.to.filter(|_| transaction.access_list.is_empty() && transaction.authorizations.is_none())?;
         let Movement { asset, recipient, amount, call_gas } = parse_movement(context, transaction, to)?;
         let gas_used = (transaction.intrinsic_gas.initial + call_gas).max(transaction.intrinsic_gas.floor);
         let unused_gas = transaction.gas_limit.checked_sub(gas_used)?;

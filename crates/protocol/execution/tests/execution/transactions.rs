@@ -1,6 +1,6 @@
 //! Signed transactions, fees, tokens and simulated calls.
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEip7702, TxEnvelope, TxLegacy};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip4844, TxEip7702, TxEnvelope, TxLegacy};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_primitives::{Signature, hex};
 use proptest::prelude::*;
@@ -89,7 +89,11 @@ fn stateless_checks_name_the_cause() {
         (sign_legacy(TxLegacy { gas_price: 0, ..create_legacy() }), "less than block base fee"),
         (sign_legacy(TxLegacy { gas_limit: 20_999, ..create_legacy() }), "intrinsic gas too low"),
         (sign_legacy(TxLegacy { gas_limit: u64::MAX, ..create_legacy() }), "gas limit too high"),
-        (sign_raw(TxEip7702::default(), |signature| signature), "type not supported"),
+        (sign_raw(TxEip4844::default(), |signature| signature), "type not supported"),
+        (
+            sign_raw(TxEip7702 { chain_id: A.0, max_fee_per_gas: 1, ..TxEip7702::default() }, |signature| signature),
+            "has 0 authorizations",
+        ),
     ];
     let mut network = Network::new();
     for (raw, expected) in cases {

@@ -126,6 +126,7 @@ impl ChainPool {
         let mut create_candidate = |transaction: Arc<Transaction>, SubmitOptions { client, refuses_gaps, .. }| {
             let account = accounts.next().expect("get_accounts returns one account for each sender");
             let forced_chain = self.check_ledger_rules(&transaction)?;
+            transaction.check_rules(registry.rules.get_current_version(), state.is_ledger())?;
             let (Transaction { sender, nonce, .. }, chain) = (&*transaction, forced_chain.unwrap_or(self.id));
             // A used nonce keeps its own answer, because the transaction may be the one that used it.
             if registry.rules.find_freeze(chain).is_some() && *nonce >= account.nonce {

@@ -165,7 +165,12 @@ impl ChainPool {
     pub async fn wait_for_execution(&self, results: &mut [Result<Hash, AdmissionError>]) -> bool {
         let opens_gap = |error: &AdmissionError| {
             error.is_retryable()
-                && !matches!(error, AdmissionError::NonceUsedSpeculatively(_) | AdmissionError::NonceInUse { .. })
+                && !matches!(
+                    error,
+                    AdmissionError::NonceUsedSpeculatively(_)
+                        | AdmissionError::NonceInUse { .. }
+                        | AdmissionError::NonceInAuthorization { .. }
+                )
         };
         if results.iter().any(|result| result.as_ref().is_err_and(opens_gap)) || self.has_backlog() {
             return false;

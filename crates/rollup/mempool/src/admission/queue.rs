@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use interlane_execution::ChainState;
+use interlane_execution::{ChainState, bound_authorization_count};
 use interlane_primitives::Bytes;
 use interlane_runtime::Instant;
 use tokio::sync::oneshot;
@@ -17,7 +17,7 @@ const MAX_QUEUED_SIZE: usize = 65_536;
 const RESERVED_CLIENT_SIZE: usize = 1_024;
 /// One chain's concurrent jobs. 50,000 tx/s need over three cores, and a thread gets a third of one on a busy machine.
 pub(super) const MAX_JOBS: usize = 12;
-/// A transaction has the size 1, and 1 more for each this many bytes, which take as long to hash as a recovery does.
+/// Each signature has the size 1, as do this many bytes, which take as long to hash as a recovery does.
 const BYTES_PER_SIZE: usize = 2048;
 /// A job takes no further request once it has this size. Its fixed cost is that of several transactions.
 pub(crate) const JOB_SIZE: usize = 256;
@@ -35,7 +35,7 @@ pub(super) struct Request {
 
 impl Request {
     fn compute_size(&self) -> usize {
-        self.transactions.iter().map(|raw| 1 + raw.len() / BYTES_PER_SIZE).sum()
+        self.transactions.iter().map(|raw| 1 + raw.len() / BYTES_PER_SIZE + bound_authorization_count(raw)).sum()
     }
 }
 

@@ -1,6 +1,7 @@
 //! The fields of a transaction that an overloaded node reads without decoding the rest.
 
 use alloy_rlp::{Decodable, Header};
+use interlane_execution::SET_CODE_TYPE;
 
 const DYNAMIC_FEE_TYPE: u8 = 2;
 
@@ -21,8 +22,11 @@ impl UncheckedFields {
             let _chain_id = u64::decode(fields).ok()?;
         }
         let nonce = u64::decode(fields).ok()?;
-        let max_priority_fee =
-            if transaction_type == Some(DYNAMIC_FEE_TYPE) { u128::decode(fields).ok()? } else { u128::MAX };
+        let max_priority_fee = if matches!(transaction_type, Some(DYNAMIC_FEE_TYPE | SET_CODE_TYPE)) {
+            u128::decode(fields).ok()?
+        } else {
+            u128::MAX
+        };
         let priority_fee = max_priority_fee.min(u128::decode(fields).ok()?.saturating_sub(base_fee.into()));
         Some(Self { nonce, priority_fee })
     }
@@ -30,7 +34,7 @@ impl UncheckedFields {
 
 #[cfg(test)]
 mod tests {
-    use alloy_consensus::{SignableTransaction, Transaction, TxEip1559, TxEip2930, TxEnvelope, TxLegacy};
+    use alloy_consensus::{SignableTransaction, Transaction, TxEip1559, TxEip2930, TxEip7702, TxEnvelope, TxLegacy};
     use alloy_eips::eip2718::Encodable2718;
     use alloy_primitives::Signature;
 
@@ -45,11 +49,14 @@ mod tests {
             max_priority_fee_per_gas,
             ..Default::default()
         };
-        let envelopes: [TxEnvelope; 4] = [
+        let envelopes: [TxEnvelope; 5] = [
             TxLegacy { chain_id: Some(7), nonce, gas_price: 900, ..Default::default() }.into_signed(signature).into(),
             TxEip2930 { chain_id: 7, nonce, gas_price: 900, ..Default::default() }.into_signed(signature).into(),
             create_dynamic(5).into_signed(signature).into(),
             create_dynamic(850).into_signed(signature).into(),
+            TxEip7702 { nonce, max_fee_per_gas: 900, max_priority_fee_per_gas: 5, ..Default::default() }
+                .into_signed(signature)
+                .into(),
         ];
         for envelope in envelopes {
             let (raw, priority_fee) = (envelope.encoded_2718(), envelope.effective_tip_per_gas(100).unwrap());

@@ -15,8 +15,34 @@ const RESERVED_GAP_DIVISOR: usize = 512;
 pub(super) const FORCED_CHAIN_DIVISOR: usize = 16;
 /// One sender may hold a quarter of a pool that is half full, and at least this much.
 const MIN_SENDER_SHARE_BYTES: usize = 1 << 20;
+/// One call of a delegate can spend its wallet's balance. Every node then checks that wallet's pending signatures unpaid.
+pub(super) const MAX_DELEGATED_SIGNATURES: usize = 256;
+
+fn count_signatures(transaction: &Transaction) -> usize {
+    1 + transaction.authorizations.as_ref().map_or(0, |authorizations| authorizations.signed().len())
+}
 
 impl Pool {
+    /// Limits the signatures that follow the next transaction of a sender that has delegated, or is about to.
+    pub(super) fn check_delegated_capacity(
+        &self,
+        Candidate { transaction, account, .. }: &Candidate,
+    ) -> Result<(), Overload> {
+        let queue = self.senders.get(&transaction.sender);
+        let is_limited = transaction.compute_next_nonce() > transaction.nonce.saturating_add(1)
+            || (transaction.nonce > account.nonce
+                && (account.has_code || queue.is_some_and(|queue| queue.is_delegating)));
+        if !is_limited {
+            return Ok(());
+        }
+        let pooled =
+            queue.into_iter().flat_map(|queue| queue.transactions.range(account.nonce..).map(|(_, pooled)| pooled));
+        let pending = pooled.filter(|pooled| pooled.nonce != transaction.nonce).chain([transaction]);
+        let later = pending.filter(|pending| pending.nonce > account.nonce).take(MAX_DELEGATED_SIGNATURES + 1);
+        let is_full = later.map(|transaction| count_signatures(transaction)).sum::<usize>() > MAX_DELEGATED_SIGNATURES;
+        if is_full { Err(Overload::DelegatedSenderFull { limit: MAX_DELEGATED_SIGNATURES }) } else { Ok(()) }
+    }
+
     /// Returns whether the pool is full enough for its size to refuse a transaction.
     pub fn is_half_full(&self) -> bool {
         self.used_bytes > self.limits.capacity_bytes / 2

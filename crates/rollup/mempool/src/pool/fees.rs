@@ -42,11 +42,16 @@ impl Pool {
     }
 
     /// Checks that `transaction` may replace the one with its nonce, if any. That one must never have been sent and,
-    /// if it is released, `transaction` must raise its priority fee by a tenth.
+    /// if it is released, `transaction` must raise its priority fee by a tenth. A nonce that an authorization in the sender's
+    /// previous transaction uses has no replacement.
     pub(super) fn check_replacement(&self, transaction: &Transaction) -> Result<(), AdmissionError> {
         let Transaction { sender, nonce, .. } = *transaction;
         let Some(queue) = self.senders.get(&sender) else { return Ok(()) };
-        let Some(replaced) = queue.transactions.get(&nonce) else { return Ok(()) };
+        let Some((&previous_nonce, replaced)) = queue.transactions.range(..=nonce).next_back() else { return Ok(()) };
+        if previous_nonce < nonce {
+            let is_authorization = replaced.compute_next_nonce() > nonce && previous_nonce >= queue.state_nonce;
+            return if is_authorization { Err(AdmissionError::NonceInAuthorization { sender, nonce }) } else { Ok(()) };
+        }
         let [old_fee, new_fee] =
             [replaced, transaction].map(|transaction| get_priority_fee(transaction, self.base_fee));
         let is_sent = nonce < queue.sent_nonce || queue.resubmitted_nonces.contains(&nonce);

@@ -133,6 +133,8 @@ struct SenderQueue {
     checked_at: Instant,
     /// Whether sending stopped at a held call, which took the later nonces out of the schedule too.
     is_paused: bool,
+    /// Whether one of the transactions has had an authorization of the sender itself.
+    is_delegating: bool,
     /// What [`Shares`] has recorded for the sender.
     share: Share,
 }
@@ -161,6 +163,7 @@ impl SenderQueue {
             checked_nonce: None,
             checked_at: now,
             is_paused: false,
+            is_delegating: false,
             share: Share::default(),
         }
     }
@@ -172,8 +175,12 @@ impl SenderQueue {
 
     /// Returns the first nonce from `state_nonce` that has no released transaction.
     fn find_missing_nonce(&self, state_nonce: u64) -> u64 {
-        let mut nonces = state_nonce..self.first_contiguous_nonce.min(self.next_nonce);
-        nonces.find(|nonce| !self.transactions.contains_key(nonce)).unwrap_or(self.next_nonce.max(state_nonce))
+        let mut nonce = state_nonce;
+        while nonce < self.first_contiguous_nonce.min(self.next_nonce) {
+            let Some(transaction) = self.transactions.get(&nonce) else { return nonce };
+            nonce = transaction.compute_next_nonce();
+        }
+        self.next_nonce.max(nonce)
     }
 
     fn set_state_nonce(&mut self, nonce: u64) {
@@ -301,6 +308,7 @@ impl Pool {
         let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(state.nonce, now));
         queue.transactions.insert(nonce, transaction.clone());
         queue.client = client;
+        queue.is_delegating |= transaction.compute_next_nonce() > nonce + 1;
         queue.reserved_cost += transaction.compute_max_cost();
         let footprint = get_footprint(&transaction);
         self.used_bytes += footprint;
@@ -340,8 +348,9 @@ impl Pool {
         now: Instant,
     ) {
         let Transaction { hash, sender, nonce, .. } = *transaction;
-        self.apply_executed([(sender, nonce)].into_iter(), now);
-        let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(nonce + 1, now));
+        let next_nonce = transaction.compute_next_nonce();
+        self.apply_executed([(sender, next_nonce - 1)].into_iter(), now);
+        let queue = self.senders.entry(sender).or_insert_with(|| SenderQueue::new(next_nonce, now));
         if queue.transactions.contains_key(&nonce) {
             return;
         }
@@ -349,7 +358,7 @@ impl Pool {
         self.used_bytes += footprint;
         queue.byte_count += footprint;
         queue.transactions.insert(nonce, transaction.clone());
-        queue.sent_nonce = queue.sent_nonce.max(nonce + 1);
+        queue.sent_nonce = queue.sent_nonce.max(next_nonce);
         queue.first_block = queue.first_block.min(finalized_number + 1);
         queue.forced_chains.extend(forced_chain.map(|chain| (nonce, chain)));
         queue.update_share(sender, &mut self.shares);
@@ -405,7 +414,8 @@ impl Pool {
         {
             return Err(Overload::PredecessorRefused { nonce: missing }.into());
         }
-        let result = self.check_capacity(transaction, footprint, next_nonce);
+        let result = self.check_delegated_capacity(candidate);
+        let result = result.and_then(|()| self.check_capacity(transaction, footprint, next_nonce));
         let result = result.and_then(|()| self.check_forced_capacity(candidate, footprint));
         let result =
             result.and_then(|()| if nonce > next_nonce { self.free_gap_capacity(sender, footprint) } else { Ok(()) });
@@ -435,7 +445,7 @@ impl Pool {
         }
         while let Some(transaction) = queue.transactions.get(&next_nonce) {
             queue.unsent_fee = queue.unsent_fee.min(get_priority_fee(transaction, self.base_fee));
-            (next_nonce, gas) = (next_nonce + 1, gas + transaction.gas_limit);
+            (next_nonce, gas) = (transaction.compute_next_nonce(), gas + transaction.gas_limit);
         }
         let is_released = next_nonce > first_nonce;
         if is_released {
@@ -542,12 +552,13 @@ impl Pool {
         }
     }
 
-    /// Removes the transactions up to the nonce of each `finalized` one.
+    /// Removes the transactions up to the last nonce that each `finalized` one has used.
     pub fn apply_finalized<'a>(&mut self, finalized: impl Iterator<Item = &'a Transaction>) {
-        for &Transaction { sender, nonce, hash, .. } in finalized {
+        for transaction @ &Transaction { sender, hash, .. } in finalized {
             if self.senders.is_empty() {
                 return;
             }
+            let nonce = transaction.compute_next_nonce() - 1;
             self.remove_range(sender, 0..=nonce, |removed| (removed != hash).then_some(DropCause::NonceUsed));
         }
     }

@@ -1,9 +1,9 @@
 //! Tests of nonce order, limits and resubmission.
 
-use interlane_execution::{UnsignedTransaction, Wallet};
+use interlane_execution::{AuthorizationList, UnsignedTransaction, Wallet};
 use interlane_primitives::{Amount, FeeParameters};
 
-use super::capacity::FORCED_CHAIN_DIVISOR;
+use super::capacity::{FORCED_CHAIN_DIVISOR, MAX_DELEGATED_SIGNATURES};
 use super::*;
 
 const SENDER: Address = Address::repeat_byte(7);
@@ -656,4 +656,80 @@ fn a_backlog_refuses_no_valid_transaction_for_good() {
         |nonce, cost| pool.insert(create_candidate(nonce, cost, 0), start + TIMEOUT).unwrap_err().is_retryable();
     assert!(is_retryable(MAX_NONCE_GAP + 2, 1) && is_retryable(1, 60));
     assert!(!is_retryable(MAX_TEMPORARY_GAP + 2, 1) && !is_retryable(1, 101));
+}
+
+/// Returns a transaction with `nonce` whose sender also signs an authorization with the next one.
+fn create_self_authorization(nonce: u64) -> Candidate {
+    let (wallet, mut candidate) =
+        (Wallet::from_private_key(Hash::repeat_byte(1)).unwrap(), create_candidate(nonce, 1, 0));
+    let list = AuthorizationList::new(vec![wallet.sign_authorization(1.into(), SENDER, nonce + 1)], 1.into());
+    let transaction = Arc::make_mut(&mut candidate.transaction);
+    (transaction.sender, transaction.authorizations) = (wallet.address(), Some(Arc::new(list.unwrap())));
+    candidate
+}
+
+#[test]
+fn an_own_authorization_uses_a_nonce_and_leaves_no_gap() {
+    let (mut pool, now, delegation) = (create_pool(), Instant::default(), create_self_authorization(0));
+    let (transaction, sender) = (delegation.transaction.clone(), delegation.transaction.sender);
+    let insert_nonce = |pool: &mut Pool, nonce| {
+        let mut candidate = create_candidate(nonce, 1, 0);
+        Arc::make_mut(&mut candidate.transaction).sender = sender;
+        pool.insert(Candidate { allows_gap: false, ..candidate }, now)
+    };
+    pool.insert(delegation, now).unwrap();
+    assert_eq!(pool.get_pending_nonce(&sender, 0), 2);
+    assert_eq!(insert_nonce(&mut pool, 1), Err(AdmissionError::NonceInAuthorization { sender, nonce: 1 }));
+    insert_nonce(&mut pool, 2).unwrap();
+    assert_eq!(take_nonces(&mut pool), [0, 2]);
+    // After a rollback both are sent again.
+    pool.apply_executed([(sender, 1), (sender, 2)].into_iter(), now);
+    assert_eq!(run_timers(&mut pool, 1..=1), [0, 2]);
+    pool.apply_finalized([&*transaction].into_iter());
+    assert_eq!((pool.get_transaction_count(), pool.gapped_bytes, pool.get_pending_nonce(&sender, 2)), (1, 0, 3));
+}
+
+#[test]
+fn a_nonce_or_a_balance_that_another_sender_has_changed_strands_nothing() {
+    let (mut pool, now) = (create_pool(), Instant::default());
+    insert_nonces(&mut pool, [0, 1, 2]).unwrap();
+    assert_eq!(take_nonces(&mut pool), [0, 1, 2]);
+    // A sponsor has used nonce 0, and the delegate has spent the balance.
+    // The first timer was started for nonce 0 alone, and so sees progress.
+    for time in [now + TIMEOUT, now + 2 * TIMEOUT] {
+        let timer = pool.take_due_timers(time)[0];
+        pool.fire_timer(timer, Account { has_code: true, nonce: 1, balance: 0 }, 1, time);
+    }
+    assert_eq!(
+        [0, 1].map(|nonce| find_cause(&pool, nonce, 1)),
+        [Some(DropCause::NonceUsed), Some(DropCause::InsufficientFunds)]
+    );
+    assert_eq!((take_nonces(&mut pool), pool.get_pending_nonce(&SENDER, 1)), (vec![], 1));
+}
+
+#[test]
+fn a_sender_whose_delegate_could_spend_its_balance_has_few_pending_signatures() {
+    let (sender, limit) = (create_self_authorization(0).transaction.sender, MAX_DELEGATED_SIGNATURES);
+    let insert_nonce = |pool: &mut Pool, nonce, has_code| {
+        let mut candidate = create_candidate(nonce, 0, 0);
+        (Arc::make_mut(&mut candidate.transaction).sender, candidate.account.has_code) = (sender, has_code);
+        pool.insert(candidate, Instant::default())
+    };
+    let create_large_pool =
+        || Pool::new(PoolLimits { capacity_bytes: 1 << 30, ..create_pool().limits }, Arc::default());
+    let (refusal, last_nonce) = (Err(Overload::DelegatedSenderFull { limit }.into()), limit as u64 + 2);
+    for (has_code, is_delegating) in [(true, false), (false, true), (false, false)] {
+        let mut pool = create_large_pool();
+        if is_delegating {
+            pool.insert(create_self_authorization(0), Instant::default()).unwrap();
+        }
+        (2..last_nonce).for_each(|nonce| insert_nonce(&mut pool, nonce, has_code).unwrap());
+        if has_code || is_delegating {
+            assert_eq!(insert_nonce(&mut pool, last_nonce, has_code), refusal);
+        } else {
+            insert_nonce(&mut pool, last_nonce, false).unwrap();
+            assert_eq!(pool.insert(create_self_authorization(0), Instant::default()), refusal);
+        }
+        assert_eq!(insert_nonce(&mut pool, 0, has_code).is_ok(), !is_delegating);
+    }
 }

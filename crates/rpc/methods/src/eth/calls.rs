@@ -7,7 +7,10 @@ use alloy_consensus::TxType;
 use alloy_eips::{BlockId, BlockNumberOrTag};
 use alloy_primitives::{Address, Bytes, U64, address};
 use alloy_rpc_types_eth::TransactionRequest;
-use interlane_execution::{CREATE2_DEPLOYER_ADDRESS, CallBlock, CallError, CallRequest, ChainState, TransactionError};
+use interlane_execution::{
+    AuthorizationList, BlockHeader, CREATE2_DEPLOYER_ADDRESS, CallBlock, CallError, CallRequest, ChainState,
+    SET_CODE_TYPE, TransactionError,
+};
 use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 use interlane_rpc_types::ErrorCode;
 use interlane_tracing::{convert_overrides, parse_block_overrides, parse_state_overrides};
@@ -23,6 +26,8 @@ const MAX_LATEST_BLOCK_AGE_MS: u64 = 12_000;
 const MAX_SCRIPT_BLOCK_AGE_MS: u64 = 2_000;
 /// The wait for such a block, beside the wait for finality.
 const EMPTY_BLOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// Wallets name such recent blocks. Each key of an older state is searched for in more files, so a call on it counts as a trace.
+const MAX_RECENT_STATE_AGE_MS: u64 = 5_000;
 const MAX_CHEAP_INPUT_BYTES: usize = 2048;
 /// `P256VERIFY`.
 const LAST_ETHEREUM_PRECOMPILE: Address = address!("0x0000000000000000000000000000000000000100");
@@ -113,8 +118,20 @@ impl Chain {
     ) -> Result<T> {
         let registry = self.node().get_registry();
         let is_cheap = is_cheap_call(&state, &call);
+        let is_old =
+            matches!(state, SelectedState::Past(_)) && self.get_age_ms(state.header()) > MAX_RECENT_STATE_AGE_MS;
         let run = move || Ok(state.read_blocking(|state| simulate(state, &call, &registry))??);
-        if is_cheap { run() } else { Box::pin(self.query(move |_| run())).await }
+        if is_cheap {
+            run()
+        } else if is_old {
+            Box::pin(self.run_trace_job(self.create_limits(), move |_| run())).await
+        } else {
+            Box::pin(self.query(move |_| run())).await
+        }
+    }
+
+    fn get_age_ms(&self, header: &BlockHeader) -> u64 {
+        self.node().get_base_progress().head_timestamp_ms.saturating_sub(header.timestamp_ms)
     }
 
     /// Returns the state after `block`, and the call to run on it.
@@ -142,8 +159,8 @@ fn is_cheap_call(state: &SelectedState, call: &CallRequest) -> bool {
     let SelectedState::Current(state) = state else { return false };
     call.input.len() <= MAX_CHEAP_INPUT_BYTES
         && call.access_list.is_empty()
-        && call.overrides.is_none()
-        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE && !state.may_have_code(to))
+        && call.to.is_some_and(|to| to > LAST_ETHEREUM_PRECOMPILE)
+        && !call.may_run_code(state)
 }
 
 pub(super) fn is_newest_block(id: BlockId) -> bool {
@@ -165,17 +182,26 @@ pub(super) fn convert_request(request: &TransactionRequest, chain: ChainId) -> R
         return Err(TransactionError::WrongChain { expected: chain, actual }.into());
     }
     let unsupported_fields = [
-        ("authorizationList", request.authorization_list.is_some()),
         ("blobVersionedHashes", request.blob_versioned_hashes.is_some()),
         ("maxFeePerBlobGas", request.max_fee_per_blob_gas.is_some()),
         ("blobs", request.sidecar.is_some()),
     ];
     if let Some((name, _)) = unsupported_fields.into_iter().find(|&(_, is_present)| is_present) {
-        let message = format!("transaction type not supported: {name} is present, expected type 0, 1 or 2");
+        let message = format!("transaction type not supported: {name} is present, expected type 0, 1, 2 or 4");
         return Err(RpcError::new(ErrorCode::InvalidInput, message));
     }
-    if let Some(actual) = request.transaction_type.filter(|&actual| actual > TxType::Eip1559 as u8) {
+    if let Some(actual) =
+        request.transaction_type.filter(|&actual| actual > TxType::Eip1559 as u8 && actual != SET_CODE_TYPE)
+    {
         return Err(TransactionError::UnsupportedType(actual).into());
+    }
+    let signed =
+        request.authorization_list.clone().or((request.transaction_type == Some(SET_CODE_TYPE)).then(Vec::new));
+    let authorizations = signed.map(|signed| AuthorizationList::new(signed, chain)).transpose()?.map(Arc::new);
+    let to = request.to.and_then(|kind| kind.into_to());
+    if authorizations.is_some() && to.is_none() {
+        let message = "a transaction with authorizationList cannot create a contract: \"to\" is missing";
+        return Err(RpcError::new(ErrorCode::InvalidInput, message));
     }
     if request.gas_price.is_some() && request.has_eip1559_fields() {
         let message = "both gasPrice and (maxFeePerGas or maxPriorityFeePerGas) specified";
@@ -184,13 +210,14 @@ pub(super) fn convert_request(request: &TransactionRequest, chain: ChainId) -> R
     let input = request.input.clone().try_into_unique_input();
     Ok(CallRequest {
         from: request.from.unwrap_or_default(),
-        to: request.to.and_then(|kind| kind.into_to()),
+        to,
         value: request.value.unwrap_or_default(),
         input: input.map_err(|error| RpcError::new(ErrorCode::InvalidParameters, error))?.unwrap_or_default().0,
         gas_limit: request.gas,
         max_fee_per_gas: request.gas_price.or(request.max_fee_per_gas).unwrap_or(0),
         max_priority_fee_per_gas: request.gas_price.or(request.max_priority_fee_per_gas).unwrap_or(0),
         access_list: request.access_list.clone().unwrap_or_default(),
+        authorizations,
         ..CallRequest::default()
     })
 }
@@ -220,13 +247,17 @@ mod tests {
 
     #[test]
     fn unsupported_or_conflicting_fields_are_refused_by_name() {
+        let authorization = json!({ "chainId": "0x1", "address": Address::ZERO, "nonce": "0x0", "yParity": "0x0", "r": "0x1", "s": "0x1" });
         for (request, expected) in [
             (json!({ "gasPrice": "0x1", "maxFeePerGas": "0x1" }), "both gasPrice"),
             (json!({ "gasPrice": "0x1", "maxPriorityFeePerGas": "0x0" }), "both gasPrice"),
             (json!({ "data": "0x01", "input": "0x02" }), "\"data\" and \"input\""),
             (json!({ "chainId": "0x2" }), "chain id"),
-            (json!({ "type": "0x4" }), "type 4"),
-            (json!({ "authorizationList": [] }), "authorizationList"),
+            (json!({ "type": "0x3" }), "type 3"),
+            (json!({ "type": "0x4" }), "has 0 authorizations"),
+            (json!({ "authorizationList": [] }), "has 0 authorizations"),
+            (json!({ "authorizationList": vec![&authorization; 672] }), "expected 1 to 671"),
+            (json!({ "authorizationList": [authorization] }), "\"to\" is missing"),
             (json!({ "blobVersionedHashes": [] }), "blobVersionedHashes"),
             (json!({ "maxFeePerBlobGas": "0x1" }), "maxFeePerBlobGas"),
         ] {

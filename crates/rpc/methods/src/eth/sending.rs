@@ -374,7 +374,7 @@ impl Chain {
             self.review_results(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
             self.signing_window().record_send(acceptance.hash, Instant::now());
-            self.nonce_waiters().wake((pooled.sender, pooled.nonce.saturating_add(1)), || ());
+            self.nonce_waiters().wake((pooled.sender, pooled.compute_next_nonce()), || ());
         }
         Ok(acceptance)
     }

@@ -1,10 +1,11 @@
 //! Random blocks give the same receipts, errors and state with the transfer path as with revm alone.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
-use alloy_consensus::{SignableTransaction, TxEip1559, TxEip2930, TxLegacy};
+use alloy_consensus::{SignableTransaction, TxEip1559, TxEip2930, TxEip7702, TxLegacy};
 use alloy_eips::eip2718::Encodable2718;
 use alloy_eips::eip2930::{AccessList, AccessListItem};
+use alloy_eips::eip7702::SignedAuthorization;
 use alloy_primitives::{Signature, TxKind, hex};
 use interlane_primitives::*;
 use rand::prelude::*;
@@ -14,7 +15,7 @@ use crate::abi::{IERC20, IGateway};
 use crate::executor::BlockExecutor;
 use crate::{
     AccountGroup, Allocation, BaseView, CREATE2_DEPLOYER_ADDRESS, ChainState, ExecutedBlock, PreparedBatch,
-    PreparedItem, UnrecoveredTransaction,
+    PreparedItem, SAFE_FACTORY_ADDRESS, UnrecoveredTransaction, Wallet,
 };
 
 const CHAINS: [ChainId; 2] = [ChainId(1), ChainId(2)];
@@ -26,6 +27,9 @@ const FORWARDER: Address = Address::repeat_byte(0xc0);
 const FORWARDER_CODE: &[u8] = &hex!("5f3531 5f55 5f5f5f5f 34 5f35 5a f1");
 /// Creates a contract that reverts, one without code, and one that destroys itself in favor of its creator.
 const INIT_CODES: [&[u8]; 3] = [&hex!("625f5ffd 5f52 6003 601d f3"), &[], &hex!("33ff")];
+/// The wallets with keys, which sign authorizations.
+static AUTHORITIES: LazyLock<[Wallet; 3]> =
+    LazyLock::new(|| [1, 2, 3].map(|byte| Wallet::from_private_key(Hash::repeat_byte(byte)).unwrap()));
 
 struct Base(Registry, Arc<Header>);
 
@@ -49,6 +53,7 @@ fn create_genesis(chain: ChainId, version: RulesVersion) -> (Base, ChainState) {
     let groups = vec![
         fund((1..WALLET_COUNT - 4).map(Address::repeat_byte).collect(), 1 << 50),
         fund((WALLET_COUNT - 4..WALLET_COUNT).map(Address::repeat_byte).collect(), 5_000_000),
+        fund(AUTHORITIES[1..].iter().map(Wallet::address).collect(), 1 << 50),
         AccountGroup { code: FORWARDER_CODE.into(), ..fund(vec![FORWARDER], 1 << 50) },
     ];
     let allocation = Allocation::new(groups);
@@ -78,6 +83,7 @@ impl Generator {
             TOKENS[0],
             derive_asset_address(AssetIndex(9)),
             CREATE2_DEPLOYER_ADDRESS,
+            SAFE_FACTORY_ADDRESS,
             FORWARDER,
             FEE_ACCOUNT,
             Address::with_last_byte(self.rng.random_range(1..0x13)),
@@ -89,6 +95,7 @@ impl Generator {
             2 if !self.created.is_empty() => {
                 self.created[self.created.len().saturating_sub(self.rng.random_range(1..5))]
             }
+            3 => AUTHORITIES.choose(&mut self.rng).unwrap().address(),
             _ => Address::repeat_byte(self.rng.random_range(1..WALLET_COUNT)),
         }
     }
@@ -125,10 +132,22 @@ impl Generator {
         (token.into(), U256::from(self.rng.random_ratio(1, 30)), input)
     }
 
+    fn draw_authorization(&mut self, state: &ChainState, sender: Address) -> SignedAuthorization {
+        let delegates = [Address::ZERO, Address::ZERO, FORWARDER, FORWARDER, self.draw_address()];
+        let (wallet, delegate) =
+            (AUTHORITIES.choose(&mut self.rng).unwrap(), *delegates.choose(&mut self.rng).unwrap());
+        let nonce = state.get_account(wallet.address()).nonce + u64::from(wallet.address() == sender);
+        let chain = [ChainId(0), ChainId(9)].get(self.rng.random_range(0..12)).copied().unwrap_or(state.header().chain);
+        wallet.sign_authorization(chain, delegate, nonce + u64::from(self.rng.random_ratio(1, 10)))
+    }
+
     /// Returns `None` if a stateless check refuses the transaction.
     fn draw_transaction(&mut self, state: &ChainState) -> Option<Transaction> {
         let (sender, chain_id) = (self.draw_address(), state.header().chain.0);
         let (to, value, input) = self.draw_call(state, sender);
+        let authorization_count = if self.rng.random_ratio(1, 12) { self.rng.random_range(1..4) } else { 0 };
+        let authorization_list =
+            Vec::from_iter((0..authorization_count).map(|_| self.draw_authorization(state, sender)));
         let (rng, next_nonce) = (&mut self.rng, state.get_account(sender).nonce);
         let wrong_nonces = [next_nonce + 1, next_nonce.saturating_sub(1), u64::MAX];
         let nonce = wrong_nonces.get(rng.random_range(0..40)).copied().unwrap_or(next_nonce);
@@ -139,6 +158,14 @@ impl Generator {
         let access_list = AccessList(Vec::from_iter(rng.random_ratio(1, 20).then_some(listed)));
         let (input, signature) = (input.into(), Signature::test_signature());
         let raw = match rng.random_range(0..3) {
+            _ if authorization_count > 0 => TxEip7702 {
+                max_fee_per_gas: gas_price,
+                to: to.into_to()?,
+                authorization_list,
+                ..TxEip7702 { chain_id, nonce, gas_limit, value, access_list, input, ..TxEip7702::default() }
+            }
+            .into_signed(signature)
+            .encoded_2718(),
             0 => TxLegacy { chain_id: Some(chain_id), nonce, gas_price, gas_limit, to, value, input }
                 .into_signed(signature)
                 .encoded_2718(),
@@ -191,6 +218,17 @@ fn check_random_blocks(chain: ChainId, version: RulesVersion, seed: u64) -> [usi
         assert_eq!(actual.block, expected.block, "{context}");
         assert_eq!(actual.changes.values, expected.changes.values, "{context}");
         assert_eq!(actual.state.channels().outbox_root(), expected.state.channels().outbox_root(), "{context}");
+        // The journal of a long block must give the same accounts as a new one for each transaction.
+        for authority in AUTHORITIES.iter().map(Wallet::address) {
+            let read_wallet =
+                |state: &ChainState| (state.get_account(authority).nonce, state.get_code(authority, &base.0));
+            assert_eq!(read_wallet(&actual.state), read_wallet(&stepwise_state), "{context}");
+            assert_eq!(
+                actual.state.get_account(authority).has_code,
+                !read_wallet(&actual.state).1.is_empty(),
+                "{context}"
+            );
+        }
         let mut previous_values = actual.changes.previous_values.iter();
         assert!(previous_values.all(|(key, value)| state.get_value(key) == *value), "{context}");
         state = actual.state;
