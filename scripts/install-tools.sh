@@ -16,5 +16,11 @@ s3s-fs --version || cargo install --locked --debug --features binary s3s-fs@0.14
 
 cd sdk/typescript
 [ node_modules/.package-lock.json -nt package-lock.json ] || npm ci --ignore-scripts --engine-strict
+# Only their bytecode is needed, and not their dependencies.
+if [ ! -f node_modules/.standard-contracts/aztec-ethereum-4.1.2.tgz ]; then
+  mkdir -p node_modules/.standard-contracts
+  npm pack --silent --pack-destination node_modules/.standard-contracts @account-abstraction/contracts@{0.7.0,0.8.0} \
+    @safe-global/safe-contracts@1.4.1 @uniswap/uniswapx-sdk@3.1.0 @aztec/ethereum@4.1.2
+fi
 [ -d .venv ] || python3 -m venv .venv
 .venv/bin/pip install --quiet --requirement test/tools/requirements.txt ruff==0.17.9

@@ -8,6 +8,7 @@ mod payment;
 mod payouts;
 mod resume;
 mod send;
+mod standard;
 mod state;
 mod status;
 mod trace;
@@ -35,6 +36,8 @@ pub enum Command {
     Withdraw(send::WithdrawArgs),
     /// Pay the rows of a CSV file. A rerun pays no row twice
     Pay(payouts::Args),
+    /// Put Multicall3, Safe, Permit2 and the EntryPoint at their usual addresses
+    DeployStandard(standard::Args),
     /// Complete a payment that timed out or was interrupted, or list such payments
     Resume(resume::ResumeArgs),
     /// Make sure that an unresolved payment never happens, or learn that it is too late
@@ -57,6 +60,7 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Deposit(args) => send::deposit_funds(args).await,
         Command::Withdraw(args) => send::withdraw_funds(args).await,
         Command::Pay(args) => payouts::pay_rows(args).await,
+        Command::DeployStandard(args) => standard::deploy_contracts(args).await,
         Command::Resume(args) => resume::resume_payment(args).await,
         Command::Cancel(args) => resume::cancel_payment(args).await,
         Command::Balance(args) => overview::show_balances(args).await,

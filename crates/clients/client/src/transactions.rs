@@ -47,6 +47,12 @@ impl Client {
         })?)
     }
 
+    /// Returns the finalized code at `address`. The answer is not proved; two endpoints agree on it.
+    pub async fn fetch_code(&self, chain: ChainId, address: Address) -> Result<Bytes, ClientError> {
+        let read_code = |rpc: HttpClient| async move { Ok(rpc.request("eth_getCode", (address, "latest")).await?) };
+        self.get_endpoints(chain)?.fetch_agreed_answer(read_code).await
+    }
+
     /// Executes `request` exactly once, and returns its finalized receipt.
     ///
     /// `on_signed` gets the transaction before any endpoint does. If it provably loses its nonce to a transaction that
