@@ -79,7 +79,10 @@ impl AuditStore {
         let load_allocation = self.load_allocation.clone();
         let load_allocation =
             Arc::new(move |spec: &interlane_primitives::ChainSpec| load_allocation(spec.genesis.allocation_hash));
-        ChainStore::new(self.states.clone(), self.network_id, registry, index, load_allocation)
+        let store = ChainStore::new(self.states.clone(), self.network_id, registry, index, load_allocation);
+        // An audit exports no snapshot, so it needs no record of the changed keys.
+        store.retain_changes(None, &[]).expect("without a min_number, nothing is read or written");
+        store
     }
 
     /// Returns the chain at `index` at its genesis, in place of whatever an unfinished start has stored.

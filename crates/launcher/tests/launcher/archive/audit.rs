@@ -67,3 +67,27 @@ fn an_audit_takes_from_the_network_what_the_archive_lacks() {
         },
     );
 }
+
+#[test]
+fn an_audit_keeps_no_files_of_changes_for_snapshots() {
+    run_cluster(
+        |_, _| {},
+        async |mut cluster| {
+            cluster.start_archiver().await;
+            cluster.run_payments(20).await;
+            let last_height = cluster.wait_for_export().await;
+            // Without memory, the state store writes such a file after every few checkpoints.
+            let config = AuditConfig { state_memory_bytes: Some(0), ..create_config(&cluster) };
+            let mut auditor = cluster.open_auditor(AUDITOR, config).await.unwrap();
+            for height in (1..=last_height).step_by(4) {
+                auditor = auditor.advance_to(height, drop).await.unwrap();
+                auditor.store_progress().await.unwrap();
+            }
+            cluster.simulation.kill_process(AUDITOR);
+            let names =
+                cluster.simulation.start_process(AUDITOR).open_directory("state").unwrap().list_files().unwrap();
+            assert!(names.iter().any(|name| name.ends_with(".shard")), "{names:?}");
+            assert!(!names.iter().any(|name| name.ends_with(".changes")), "{names:?}");
+        },
+    );
+}
