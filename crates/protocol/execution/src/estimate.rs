@@ -115,7 +115,7 @@ impl Estimator<'_> {
                 Ok(_) => sufficient = gas_limit,
                 Err(_) => insufficient = gas_limit,
             }
-            tolerance = sufficient / 64;
+            tolerance = (sufficient / 64).max(1);
         }
         Ok(sufficient)
     }

@@ -43,3 +43,17 @@ fn a_replay_that_differs_from_its_receipt_is_an_error() {
     replay(&receipt).unwrap();
     assert!(matches!(replay(&Receipt { logs: Vec::new(), ..receipt }), Err(ReplayError::Diverged(_))));
 }
+
+#[test]
+fn the_estimate_for_a_recipient_that_uses_less_than_64_gas_ends_and_is_exact() {
+    let mut network = Network::new();
+    // It returns the selector of its call.
+    let recipient = network.deploy_code(A, &hex!("60045f5f3760205ff3"));
+    let message = Message { source: B, destination: A, recipient, gas_limit: 1, ..Message::default() };
+    let run_count = std::cell::Cell::new(0);
+    let start = || {
+        assert!(run_count.replace(run_count.get() + 1) < 100, "the search does not end");
+        network.states[&A].start_simulation(&CallRequest::default(), &network.registry)
+    };
+    assert_eq!(estimate_message_gas(&start, MessageId::ZERO, &message, u64::MAX), Ok(21));
+}
