@@ -19,7 +19,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 20] = [
+const TARGETS: [Target; 21] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -40,6 +40,7 @@ const TARGETS: [Target; 20] = [
     files::STATE_DUMPS,
     files::BALANCE_FILES,
     files::TABLES,
+    transitions::SIMULATED_ROUTES,
 ];
 
 #[cfg(feature = "libfuzzer")]

@@ -1,20 +1,25 @@
 //! No input, even with valid signatures, stops a state transition or makes it inconsistent.
 
 use std::sync::{Arc, LazyLock};
+use std::time::{Duration, Instant};
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolCall;
 use interlane_execution::abi::{IGateway, encode_interoperable_address};
-use interlane_execution::{AccountGroup, Allocation, BaseView, ChainState, UnsignedTransaction, Wallet};
+use interlane_execution::{AccountGroup, Allocation, BaseView, CallRequest, ChainState, UnsignedTransaction, Wallet};
 use interlane_primitives::*;
 use interlane_settlement::Settlement;
 use interlane_settlement::testing::TestNetwork;
+use interlane_tracing::{Limits, RouteEntry, simulate_entry};
+use interlane_wire::rollup::SimulatedEntry;
 
 use crate::{Target, proofs};
 
 pub const LEDGER: ChainId = TestNetwork::LEDGER;
 const ROLLUP: ChainId = ChainId(LEDGER.0 + 1);
 
+/// Its code accepts every message.
+const RECIPIENT: Address = Address::repeat_byte(0xc0);
 /// Enough to finalize a block.
 const FOLLOWING_BLOCK_COUNT: u64 = 6;
 
@@ -57,7 +62,9 @@ impl BaseView for GenesisBase {
 }
 
 pub fn create_allocation() -> Allocation {
-    Allocation::new(vec![AccountGroup::new(vec![WALLET.address()], vec![(AssetIndex::NATIVE, 1 << 60)])])
+    let code = Bytes::from_static(&alloy_primitives::hex!("60045f5f3760205ff3"));
+    let recipient = AccountGroup { code, ..AccountGroup::new(vec![RECIPIENT], Vec::new()) };
+    Allocation::new(vec![AccountGroup::new(vec![WALLET.address()], vec![(AssetIndex::NATIVE, 1 << 60)]), recipient])
 }
 
 pub fn sign_gateway_call(chain: ChainId, input: &[u8]) -> Bytes {
@@ -108,6 +115,36 @@ fn call_gateway(state: &ChainState, input: &[u8]) -> Option<ChainState> {
 pub const GATEWAY_CALLS: Target = Target {
     check: |bytes| STATES.iter().filter_map(|state| call_gateway(state, bytes)).count() > 0,
     list_seeds: list_gateway_inputs,
+};
+
+/// Any peer can ask for the simulation of any messages and returns.
+pub const SIMULATED_ROUTES: Target = Target {
+    check: |bytes| {
+        let Ok(entries) = codec::decode::<Vec<SimulatedEntry>>(bytes) else { return false };
+        let convert_entry = |SimulatedEntry { timestamp_ms, message, return_reason }| {
+            interlane_channel::validate_content(&message, 0).ok()?;
+            Some(RouteEntry { timestamp_ms, id: message.compute_id(NETWORK.id()), message, return_reason })
+        };
+        let entries: Option<Vec<_>> = entries.into_iter().map(convert_entry).collect();
+        let Some(entries) = entries.filter(|entries| (1..=32).contains(&entries.len())) else { return false };
+        let limits = Limits { start: Instant::now(), timeout: Duration::from_secs(60), max_bytes: 1 << 20 };
+        simulate_entry(&STATES[1], &CallRequest::default(), false, &entries, SETTLEMENT.registry(), limits).is_ok()
+    },
+    list_seeds: || {
+        let terms = Some(MessageTerms { fee: 1 << 100, ..MessageTerms::default() });
+        let message = Message {
+            source: LEDGER,
+            destination: ROLLUP,
+            recipient: RECIPIENT,
+            amount: u128::MAX,
+            gas_limit: 50_000,
+            callback_gas_limit: 9,
+            terms,
+            ..Message::default()
+        };
+        let create_entry = |return_reason| SimulatedEntry { timestamp_ms: 9, message: message.clone(), return_reason };
+        vec![codec::encode(&Vec::from([Some(ReturnReason::Expired), None, None].map(create_entry)))]
+    },
 };
 
 static CHECKPOINT: LazyLock<Vec<u8>> =
