@@ -352,6 +352,14 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
       replaceMember(cluster, pickNode("base"), true, async (isPending) => {
         if (!isPending) await restartNodes(cluster.network.nodes);
       }),
+    // A node with a steady rate of batches passes them to a peer while it stalls.
+    "throttle-operator-during-flood": async () => {
+      const endpoint = cluster.getEndpoints(pickRollup()).find(({ node }) => node.startsWith("operator"))!;
+      const operator = cluster.getNodes("operator").find(({ name }) => name === endpoint.node)!;
+      const floods = Promise.all([0, 1].map(() => load.floodEndpoint(endpoint, random.forkStream(), 35)));
+      await sleep(15_000);
+      await throttleNodes([operator], 150, floods);
+    },
     // The rollup nodes start from the genesis, whose validators and storage nodes have changed.
     "wipe-all-rollup-nodes-after-storage-change": () =>
       replaceMember(cluster, random.pickItem(cluster.getStorageNodes()), true, async (isPending) => {

@@ -159,8 +159,8 @@ export class Load {
     await this.recorder.waitForTask(`the pool of ${node}/${chainId}`, receipts);
   }
 
-  /** Sends 1,000 transactions with used nonces a second for 8 s. Each costs a signature check. */
-  async floodEndpoint(endpoint: Endpoint, random: Random) {
+  /** Sends 1,000 transactions with used nonces a second. Each costs a signature check. */
+  async floodEndpoint(endpoint: Endpoint, random: Random, durationSeconds = 8) {
     const account = privateKeyToAccount(this.cluster.network.accounts[0].privateKey);
     const usedNonceCount = this.firstSenderNonces.get(endpoint.chainId) ?? 0;
     const transactions: Hex[] = [];
@@ -168,7 +168,7 @@ export class Load {
       const call = { to: account.address, value: BigInt(index), maxPriorityFeePerGas: random.pickItem([0n, 1n, 2n]) };
       transactions.push(await this.signCall(account, endpoint.chainId, random.drawInteger(0, usedNonceCount), call));
     }
-    for (let batchIndex = 0; batchIndex < 80 && usedNonceCount > 0; batchIndex++, await sleep(100)) {
+    for (let batchIndex = 0; batchIndex < 10 * durationSeconds && usedNonceCount > 0; batchIndex++, await sleep(100)) {
       const copies = Array.from({ length: 100 }, () => ({ variants: [random.pickItem(transactions)] }));
       void this.submitBatch(endpoint, copies);
     }
