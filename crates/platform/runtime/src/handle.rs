@@ -252,11 +252,11 @@ impl Runtime {
         submit: impl FnOnce(&tokio::runtime::Handle, Box<dyn FnOnce() + Send>),
     ) -> futures::future::BoxFuture<'static, T> {
         let (sender, receiver) = oneshot::channel();
-        let job = move || drop(sender.send(std::panic::catch_unwind(std::panic::AssertUnwindSafe(job))));
+        let job = move || std::panic::catch_unwind(std::panic::AssertUnwindSafe(job));
         match &self.0.executor {
-            Executor::Tokio { handle, .. } => submit(handle, Box::new(job)),
+            Executor::Tokio { handle, .. } => submit(handle, Box::new(move || drop(sender.send(job())))),
             #[cfg(feature = "simulation")]
-            Executor::Simulated(process) => process.start_job(job),
+            Executor::Simulated(process) => process.start_job(job, sender),
         }
         Box::pin(async move {
             match receiver.await {

@@ -1,6 +1,7 @@
 //! The simulated nodes, their links and their faults.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -32,6 +33,8 @@ struct Host {
     region: usize,
     key: NodeKey,
     services: Arc<OnceLock<Services>>,
+    /// Set once a fault has paused the host for good.
+    is_dead: Arc<AtomicBool>,
 }
 
 /// Unix times in milliseconds.
@@ -70,6 +73,7 @@ fn create_hosts(arguments: &Arguments) -> Vec<Host> {
         region: index % arguments.layout.get_round_trips_ms().len(),
         key: NodeKey::from_secret(rng.random()),
         services: Arc::default(),
+        is_dead: Arc::default(),
     };
     counts.into_iter().flat_map(|(role, count)| (0..count).map(move |index| (role, index))).map(create_host).collect()
 }
@@ -162,8 +166,36 @@ impl Cluster {
         self.hosts.iter().filter(move |host| host.role == role)
     }
 
+    /// Gives the validators the sync delays and the random pauses of `arguments`.
+    pub fn slow_validators(&self, arguments: &Arguments) {
+        for host in self.iter_hosts(Role::Base) {
+            let is_worst = host.index + 1 == arguments.validator_count;
+            if let sync_ms @ 1.. = arguments.worst_sync_ms.filter(|_| is_worst).unwrap_or(arguments.sync_ms) {
+                self.simulation.set_sync_delay(&host.name, Duration::from_millis(sync_ms));
+            }
+            if let percent @ 1.. = arguments.worst_pause_percent.filter(|_| is_worst).unwrap_or(arguments.pause_percent)
+            {
+                self.start_random_pauses(host, Duration::from_millis(arguments.max_pause_ms), percent);
+            }
+        }
+    }
+
+    fn start_random_pauses(&self, host: &Host, max_pause: Duration, pause_percent: u32) {
+        let (simulation, name, is_dead) = (self.simulation.clone(), host.name.clone(), host.is_dead.clone());
+        let (mut rng, max_run) = (simulation.runtime().create_rng(), max_pause * (100 - pause_percent) / pause_percent);
+        self.simulation.runtime().spawn(async move {
+            for (is_paused, max_duration) in [(false, max_run), (true, max_pause)].into_iter().cycle() {
+                simulation.set_paused(&name, is_paused || is_dead.load(Ordering::Relaxed));
+                simulation.sleep(rng.random_range(Duration::ZERO..max_duration)).await;
+            }
+        });
+    }
+
     pub fn inject_fault(&self, fault: Fault, region: usize) {
-        let pause_host = |host: &Host| self.simulation.set_paused(&host.name, true);
+        let pause_host = |host: &Host| {
+            host.is_dead.store(true, Ordering::Relaxed);
+            self.simulation.set_paused(&host.name, true);
+        };
         let block_slots = |validator: &Host| {
             (self.iter_hosts(Role::Sequencer))
                 .for_each(|sequencer| self.simulation.set_link_blocked(&sequencer.name, &validator.name, true));

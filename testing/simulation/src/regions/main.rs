@@ -1,6 +1,7 @@
 //! Measures cross-rollup payments across regions, with the production services in virtual time.
 //!
-//! Computation and disk syncs take almost no time, so the latencies show what distance and the protocol cost.
+//! Computation takes almost no time, nor do disk syncs by default, so the latencies show what distance and the protocol
+//! cost. `journal/decisions/vote-syncs.md` has the options that match measured virtual machines.
 
 mod cluster;
 #[path = "../logging.rs"]
@@ -91,6 +92,21 @@ struct Arguments {
     fault: Fault,
     #[arg(long, default_value_t = 0)]
     fault_region: usize,
+    /// The duration of a validator's disk sync
+    #[arg(long, default_value_t = 0)]
+    sync_ms: u64,
+    /// The share of time for which each validator is paused, as by a hypervisor or a busy scheduler
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..100))]
+    pause_percent: u32,
+    /// Replaces --sync-ms for the last validator, which no fault stops
+    #[arg(long)]
+    worst_sync_ms: Option<u64>,
+    /// Replaces --pause-percent for the last validator
+    #[arg(long, value_parser = clap::value_parser!(u32).range(..100))]
+    worst_pause_percent: Option<u32>,
+    /// Each pause takes a random time up to this
+    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    max_pause_ms: u64,
     #[arg(long, default_value_t = 12)]
     duration_s: u64,
     #[arg(long, default_value_t = 1)]
@@ -105,6 +121,7 @@ fn measure_payments(arguments: &Arguments) -> anyhow::Result<Report> {
         let alarms = logging::Alarms::install(simulation.runtime().clone(), Vec::new());
         let mut payments = Payments::new(arguments.seed)?;
         let cluster = Cluster::start(simulation, arguments, payments.create_allocation()).await?;
+        cluster.slow_validators(arguments);
         payments.watch_chains(&cluster);
         payments.send_payments(&cluster, WARM_UP_DURATION).await;
 

@@ -1,6 +1,7 @@
 //! An in-memory disk that tracks which writes are synced.
 
 use std::{
+    cell::Cell,
     collections::{BTreeMap, BTreeSet},
     io,
     ops::{Bound, RangeBounds},
@@ -22,6 +23,16 @@ const DATA_DIRECTORY: &str = "data";
 const KEY_DIRECTORY: &str = "key";
 /// The number of unsynced store versions that a power loss chooses from.
 const MAX_UNSYNCED_VERSION_COUNT: usize = 8;
+
+thread_local! {
+    /// A simulation has one thread, so these are the syncs of the task that is running.
+    static SYNC_COUNT: Cell<u32> = const { Cell::new(0) };
+}
+
+/// Returns the number of file syncs since the previous call.
+pub(super) fn take_sync_count() -> u32 {
+    SYNC_COUNT.take()
+}
 
 type Keyspaces = OrdMap<String, OrdMap<Bytes, Bytes>>;
 
@@ -434,6 +445,7 @@ impl File for SimulatedFile {
     }
 
     fn sync(&self) -> io::Result<()> {
+        SYNC_COUNT.set(SYNC_COUNT.get() + 1);
         self.disk.count_write_step()?;
         self.disk.update_file(&self.path, FileState::sync)?;
         self.disk.count_write_step()

@@ -46,6 +46,7 @@ struct Environment {
     rng: Mutex<StdRng>,
     /// By host.
     job_delays: Mutex<BTreeMap<String, Duration>>,
+    sync_delays: Mutex<BTreeMap<String, Duration>>,
 }
 
 #[derive(Default)]
@@ -75,8 +76,9 @@ impl Simulation {
             .with_cycle(SCHEDULING_CYCLE)
             .with_start_time(UNIX_EPOCH + Duration::from_millis(START_TIME_MS));
         deterministic::Runner::new(config).start(|context| {
-            let (links, job_delays) = Default::default();
-            let environment = Arc::new(Environment { links, rng: Mutex::new(StdRng::seed_from_u64(seed)), job_delays });
+            let (links, job_delays, sync_delays) = Default::default();
+            let rng = Mutex::new(StdRng::seed_from_u64(seed));
+            let environment = Arc::new(Environment { links, rng, job_delays, sync_delays });
             let (process, _) = Process::start(&context, environment.clone(), "driver");
             let runtime = Runtime::from_parts(Executor::Simulated(process), Some(Disk::default().open_storage()));
             let simulation = Self(Arc::new(Inner { context, environment, hosts: Mutex::default(), runtime }));
@@ -210,6 +212,11 @@ impl Simulation {
     /// Makes each job that `host` starts from now on take `delay` longer, as in the queue of a saturated thread pool.
     pub fn set_job_delay(&self, host: &str, delay: Duration) {
         self.0.environment.job_delays.lock().insert(host.to_owned(), delay);
+    }
+
+    /// Makes each sync of a file of `host` delay its job's result, or its task's next step, by `delay`.
+    pub fn set_sync_delay(&self, host: &str, delay: Duration) {
+        self.0.environment.sync_delays.lock().insert(host.to_owned(), delay);
     }
 
     /// Configures every link that has no configuration of its own.

@@ -2,17 +2,21 @@
 
 use std::{
     sync::Arc,
-    task::{Poll, Waker},
+    task::{Poll, Waker, ready},
     time::{Duration, UNIX_EPOCH},
 };
 
 use commonware_runtime::{Clock, Handle, Spawner, Supervisor, deterministic};
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, OptionFuture},
+};
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng, rngs::StdRng};
+use tokio::sync::oneshot;
 use tracing::Instrument;
 
-use super::{Environment, START_TIME_MS};
+use super::{Environment, START_TIME_MS, disk::take_sync_count};
 use crate::Sleep;
 
 /// Jobs take a random time up to this bound, so that they complete out of order as they do on a thread pool.
@@ -32,7 +36,7 @@ pub(crate) struct Process {
     state: Mutex<State>,
     span: tracing::Span,
     /// While the process is paused, the tasks that have been woken.
-    pause: Arc<Mutex<Option<Vec<Waker>>>>,
+    pause: Mutex<Option<Vec<Waker>>>,
 }
 
 /// Releases the context when the supervisor task is dropped. The executor asserts that no context outlives it, which
@@ -57,7 +61,7 @@ impl Process {
         let process_id: u64 = environment.rng.lock().random();
         let span = tracing::error_span!(parent: None, "host", name = host);
         let state = Mutex::new(State::Stopped(Duration::ZERO));
-        let process = Arc::new(Self { host: host.to_owned(), environment, state, span, pause: Arc::default() });
+        let process = Arc::new(Self { host: host.to_owned(), environment, state, span, pause: Mutex::default() });
         let guard = StopGuard(process.clone());
         let supervisor = root.child("process").with_attribute("process_id", process_id).spawn(move |context| {
             *guard.0.state.lock() = State::Running(context);
@@ -93,15 +97,28 @@ impl Process {
         self.with_context(|context| context.sleep(duration).boxed()).unwrap_or_else(|| std::future::pending().boxed())
     }
 
-    pub fn spawn(&self, mut future: BoxFuture<'static, ()>) {
+    /// Runs `function`, and returns its result with a timer for the duration of its disk syncs, if they have any.
+    fn measure_syncs<T>(&self, function: impl FnOnce() -> T) -> (T, Option<Sleep>) {
+        take_sync_count();
+        let (output, sync_count) = (function(), take_sync_count());
+        let delay = (sync_count > 0).then(|| self.environment.sync_delays.lock().get(&self.host).copied()).flatten();
+        (output, delay.map(|delay| self.sleep(delay * sync_count)))
+    }
+
+    pub fn spawn(self: &Arc<Self>, mut future: BoxFuture<'static, ()>) {
         if let Some(context) = self.with_context(|context| context.child("task")) {
-            let pause = self.pause.clone();
+            let (process, mut sync_timer) = (self.clone(), None::<Sleep>);
             let future = std::future::poll_fn(move |context| {
-                if let Some(wakers) = &mut *pause.lock() {
+                if let Some(wakers) = &mut *process.pause.lock() {
                     wakers.push(context.waker().clone());
                     return Poll::Pending;
                 }
-                future.poll_unpin(context)
+                if let Some(timer) = &mut sync_timer {
+                    ready!(timer.poll_unpin(context));
+                }
+                let poll;
+                (poll, sync_timer) = process.measure_syncs(|| future.poll_unpin(context));
+                poll
             });
             let future = future.instrument(self.span.clone());
             context.spawn(|_| future);
@@ -117,10 +134,20 @@ impl Process {
         }
     }
 
-    pub fn start_job(&self, job: impl FnOnce() + Send + 'static) {
+    pub fn start_job<T: Send + 'static>(
+        self: &Arc<Self>,
+        job: impl FnOnce() -> T + Send + 'static,
+        result_sender: oneshot::Sender<T>,
+    ) {
         let duration = self.environment.rng.lock().random_range(Duration::ZERO..MAX_JOB_DURATION);
         let delay = self.environment.job_delays.lock().get(&self.host).copied().unwrap_or_default();
-        self.spawn(self.sleep(delay + duration).map(|()| job()).boxed());
+        let (process, start_timer) = (self.clone(), self.sleep(delay + duration));
+        self.spawn(Box::pin(async move {
+            start_timer.await;
+            let (result, sync_timer) = process.measure_syncs(job);
+            OptionFuture::from(sync_timer).await;
+            result_sender.send(result).ok();
+        }));
     }
 
     pub fn create_rng(&self) -> StdRng {
