@@ -3,6 +3,7 @@
 use alloy_primitives::B512;
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
+use commonware_consensus::Viewable;
 use commonware_consensus::simplex::types::{self, Proposal};
 use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::certificate::Signers;
@@ -11,10 +12,24 @@ use commonware_cryptography::sha256::Digest;
 use commonware_utils::Participant;
 use interlane_primitives::{Hash, LogCertificate, ValidatorEpochs, codec};
 
+use crate::vote_mark::{VoteId, VoteKind};
+
 pub(crate) type Scheme = commonware_consensus::simplex::scheme::ed25519::Scheme;
 pub(crate) type Finalization = types::Finalization<Scheme, Digest>;
 /// A notarization, nullification or finalization.
 pub(crate) type Certificate = types::Certificate<Scheme, Digest>;
+
+/// Identifies the votes of which the certificate consists.
+impl From<&Certificate> for VoteId {
+    fn from(certificate: &Certificate) -> Self {
+        let kind = match certificate {
+            Certificate::Notarization(_) => VoteKind::Notarize,
+            Certificate::Nullification(_) => VoteKind::Nullify,
+            Certificate::Finalization(_) => VoteKind::Finalize,
+        };
+        Self { view: certificate.view().get(), kind }
+    }
+}
 
 /// Returns the encoded [`LogCertificate`] of a verified `finalization`.
 pub(crate) fn encode_finalization(finalization: &Finalization) -> Bytes {

@@ -19,7 +19,7 @@ use interlane_network::Network;
 use interlane_primitives::{Handover, Hashable, ValidatorEpoch, codec};
 use interlane_runtime::ExitRequest;
 
-use crate::adapter::{BlobStore, Context, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport};
+use crate::adapter::{BlobStore, Context, MARSHAL_PARTITION_PREFIX, MarshalArchive, Transport, VoteQueue};
 use crate::boundaries::ProvenEpochs;
 use crate::certificate::{Scheme, decode_finalization};
 use crate::entry::Entry;
@@ -52,6 +52,7 @@ pub(crate) struct Engine {
     pub transfer: Arc<EntryTransfer>,
     pub transport: Transport,
     pub vote_mark: Arc<VoteMark>,
+    pub vote_queue: VoteQueue,
     pub stop_delay: Arc<StopDelay>,
     pub page_cache: CacheRef,
     pub progress: Arc<Progress>,
@@ -71,13 +72,15 @@ pub(crate) async fn start_engine(
     journal_handovers(&blobs, handovers, epoch.number)?;
     peers.set_validators(&epoch, &[]);
     let vote_mark = Arc::new(VoteMark::open(runtime, network.network_id(), network.node_id())?);
+    let vote_queue = VoteQueue::start(runtime, blobs.clone(), vote_mark.clone());
     let engine = Arc::new(Engine {
         network: network.clone(),
         application,
         handovers: handovers.clone(),
         transfer: transfer.clone(),
-        transport: Transport::new(network, peers.clone(), vote_mark.clone(), progress.clone()),
+        transport: Transport::new(network, peers.clone(), vote_queue.clone(), progress.clone()),
         vote_mark,
+        vote_queue,
         stop_delay: Arc::new(StopDelay::new(runtime, store.clone(), config.genesis_block.header.timestamp_ms)),
         page_cache: CacheRef::new(page_size(1024), NZUsize!(1024)),
         progress: progress.clone(),
@@ -121,7 +124,7 @@ impl Engine {
     }
 
     fn create_context(&self) -> Context {
-        Context::new(self.network.runtime().clone(), self.blobs.clone())
+        Context::new(self.network.runtime().clone(), self.blobs.clone(), self.vote_queue.clone())
     }
 
     async fn start_marshal(&self) -> Marshal {
@@ -134,8 +137,10 @@ impl Engine {
         let archive = MarshalArchive {
             runtime: runtime.clone(),
             store: store.clone(),
+            blobs: self.blobs.clone(),
             progress: self.progress.clone(),
             keeps_all_entries,
+            scheduled_sync: Arc::default(),
         };
         let marshal_config = marshal::Config {
             provider: epochs.clone(),

@@ -122,6 +122,7 @@ impl EpochEngine {
                 progress: guard.progress.clone(),
                 view_timeouts: member.view_timeouts,
                 validators: member.validators.clone(),
+                vote_queue: engine.vote_queue.clone(),
                 inner: inline,
             },
             track_historical_votes: true,

@@ -16,12 +16,13 @@ use interlane_runtime::Watch;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
+use crate::adapter::VoteQueue;
 use crate::certificate::{Certificate, Scheme};
 use crate::entry::Entry;
 use crate::leader_schedule::LeaderSchedule;
 use crate::store::EntryStore;
 use crate::view_timeouts::ViewTimeouts;
-use crate::vote_mark::VoteKind;
+use crate::vote_mark::{VoteId, VoteKind};
 
 /// Marshal stops for a sync after each run of acknowledgements, so they are released together. It caches the
 /// blocks until then.
@@ -126,19 +127,20 @@ impl Reporter for EntryReporter {
     }
 }
 
-/// Observes the activity of simplex on its way to `inner`.
+/// Observes the activity of simplex on its way to `inner`, which stores certificates and passes them on to other nodes.
 #[derive(Clone)]
 pub(crate) struct ActivityReporter<R> {
     pub progress: Arc<EpochProgress>,
     pub view_timeouts: Arc<Mutex<ViewTimeouts>>,
     /// By signer index.
     pub validators: Arc<[NodeId]>,
+    pub vote_queue: VoteQueue,
     pub inner: R,
 }
 
 impl<R> ActivityReporter<R> {
-    fn observe_certificate(&self, certificate: Certificate, kind: VoteKind) {
-        let view = certificate.view().get();
+    fn observe_certificate(&self, certificate: Certificate) {
+        let VoteId { view, kind } = VoteId::from(&certificate);
         self.progress.observe_certificate(certificate);
         self.view_timeouts.lock().record_certificate(view, kind);
     }
@@ -148,28 +150,36 @@ impl<R: Reporter<Activity = Activity<Scheme, Digest>>> Reporter for ActivityRepo
     type Activity = R::Activity;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
-        match &activity {
+        let kind = match &activity {
             Activity::Notarization(value) => {
-                self.observe_certificate(Certificate::Notarization(value.clone()), VoteKind::Notarize)
+                self.observe_certificate(Certificate::Notarization(value.clone()));
+                VoteKind::Notarize
             }
             Activity::Finalization(value) => {
-                self.observe_certificate(Certificate::Finalization(value.clone()), VoteKind::Finalize)
+                self.observe_certificate(Certificate::Finalization(value.clone()));
+                VoteKind::Finalize
             }
             Activity::Nullification(value) => {
                 metrics::counter!("interlane_log_skipped_views_total").increment(1);
-                self.observe_certificate(Certificate::Nullification(value.clone()), VoteKind::Nullify);
+                self.observe_certificate(Certificate::Nullification(value.clone()));
+                VoteKind::Nullify
             }
-            Activity::Certification(value) => self.view_timeouts.lock().enter_view(value.view().get() + 1),
-            Activity::ConflictingNotarize(votes) => report_conflict(votes, &self.validators),
-            Activity::ConflictingFinalize(votes) => report_conflict(votes, &self.validators),
-            Activity::NullifyFinalize(votes) => report_conflict(votes, &self.validators),
-            _ => {}
-        }
-        self.inner.report(activity)
+            Activity::Certification(value) => {
+                self.view_timeouts.lock().enter_view(value.view().get() + 1);
+                VoteKind::Notarize
+            }
+            Activity::ConflictingNotarize(votes) => return report_conflict(votes, &self.validators),
+            Activity::ConflictingFinalize(votes) => return report_conflict(votes, &self.validators),
+            Activity::NullifyFinalize(votes) => return report_conflict(votes, &self.validators),
+            Activity::Notarize(_) | Activity::Nullify(_) | Activity::Finalize(_) => return Feedback::Ok,
+        };
+        let (mut inner, vote) = (self.inner.clone(), VoteId { view: activity.view().get(), kind });
+        self.vote_queue.run_after_vote(activity.epoch().get(), vote, move || _ = inner.report(activity));
+        Feedback::Ok
     }
 }
 
-fn report_conflict(votes: &(impl Epochable + Viewable + Attributable), validators: &[NodeId]) {
+fn report_conflict(votes: &(impl Epochable + Viewable + Attributable), validators: &[NodeId]) -> Feedback {
     metrics::counter!("interlane_log_conflicting_votes_total").increment(1);
     tracing::error!(
         validator = %validators[votes.signer().get() as usize],
@@ -177,4 +187,5 @@ fn report_conflict(votes: &(impl Epochable + Viewable + Attributable), validator
         view = votes.view().get(),
         "a validator sent conflicting votes"
     );
+    Feedback::Ok
 }

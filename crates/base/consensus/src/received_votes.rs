@@ -3,11 +3,9 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
-use commonware_runtime::Spawner;
 use interlane_network::Network;
 use interlane_primitives::{NodeId, ValidatorEpoch, codec};
 use interlane_runtime::File;
@@ -20,8 +18,6 @@ use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::{VoteId, VoteKind};
 
 const VOTE_KINDS: [VoteKind; 3] = [VoteKind::Notarize, VoteKind::Nullify, VoteKind::Finalize];
-/// A running log syncs its journal much more often. A halted one does not.
-const SYNC_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A sender's vote of one kind with the highest view.
 struct HighestVote {
@@ -58,14 +54,6 @@ impl ReceivedVotes {
             let vote = BorshDeserialize::deserialize(&mut &bytes[..]).ok();
             senders.entry(validator).or_default().highest.insert(kind, HighestVote { file, vote });
         }
-        let file = open_file(&[])?;
-        context.clone().spawn(async move |context| {
-            let (runtime, mut stop_signal) = (context.runtime(), context.stopped());
-            while runtime.timeout(SYNC_INTERVAL, &mut stop_signal).await.is_err() {
-                let file = file.clone();
-                runtime.run_blocking(move || file.sync()).await.ok();
-            }
-        });
         let votes = Arc::new(Self(Mutex::new(senders)));
         let shared = votes.clone();
         network.serve_calls(move |peer, GetReceivedVotes(requested)| {

@@ -95,11 +95,12 @@ fn format_origin_name(name: &str) -> String {
 }
 
 pub(crate) struct VoteMark {
-    runtime: Runtime,
     directory: Directory,
     name: String,
     is_copy: bool,
     file: Arc<dyn File>,
+    /// Held during a write and its sync, and taken before `mark`.
+    write_lock: Mutex<()>,
     mark: Mutex<Option<Mark>>,
 }
 
@@ -129,7 +130,7 @@ impl VoteMark {
         if file.get_length()? < encoded.len() as u64 {
             file.write_at(0, &encoded).and_then(|()| file.sync())?;
         }
-        let mark = Self { runtime: runtime.clone(), directory, name, is_copy, file, mark: Mutex::new(votes) };
+        let mark = Self { directory, name, is_copy, file, write_lock: Mutex::default(), mark: Mutex::new(votes) };
         if !is_copy && origin != Some(read_creation_time_ns(&mark.directory, &mark.name)) {
             mark.write_origin()?;
         }
@@ -163,26 +164,30 @@ impl VoteMark {
         }
     }
 
-    /// Records `vote` durably. The caller sends the vote only if this returns `true`, which it does unless the key has
-    /// voted in a later epoch.
-    pub fn record_vote(&self, epoch: u64, vote: VoteId) -> io::Result<bool> {
-        let mut recorded = self.mark.lock();
-        let mut mark = match *recorded {
-            Some(mark) if mark.epoch > epoch => return Ok(false),
-            Some(mark) if mark.epoch == epoch && mark.votes.contains(&vote) => return Ok(true),
-            Some(mark) if mark.epoch == epoch => mark,
-            _ => Mark { epoch, ..Mark::default() },
-        };
-        mark.votes.rotate_right(1);
-        mark.votes[0] = vote;
-        let (bytes, started_at) = (encode_mark(&mark), self.runtime.now());
-        // A mark that a power loss has rewound would accept the journal of a recent backup. The voter must wait, because
-        // it also sends its vote inside certificates.
-        self.runtime.block_in_place(|| self.file.write_at(0, &bytes).and_then(|()| self.file.sync()))?;
-        metrics::histogram!("interlane_log_vote_mark_sync_seconds").record(self.runtime.now() - started_at);
-        *recorded = Some(mark);
-        Ok(true)
+    /// Durably records `votes`, each with its epoch, and returns the newest epoch in which the key has voted. A vote of an
+    /// earlier epoch must not be sent. It blocks on the disk.
+    pub fn record_votes(&self, votes: &[(u64, VoteId)]) -> io::Result<u64> {
+        let _write_guard = self.write_lock.lock();
+        let recorded = *self.mark.lock();
+        let updated = votes.iter().fold(recorded, |mark, &(epoch, vote)| Some(add_vote(mark, epoch, vote)));
+        if let Some(mark) = updated.filter(|_| updated != recorded) {
+            // A mark that a power loss has rewound would accept the journal of a recent backup.
+            self.file.write_at(0, &encode_mark(&mark)).and_then(|()| self.file.sync())?;
+            *self.mark.lock() = updated;
+        }
+        Ok(updated.map_or(0, |mark| mark.epoch))
     }
+}
+
+fn add_vote(mark: Option<Mark>, epoch: u64, vote: VoteId) -> Mark {
+    let mut mark = match mark {
+        Some(mark) if mark.epoch > epoch || (mark.epoch == epoch && mark.votes.contains(&vote)) => return mark,
+        Some(mark) if mark.epoch == epoch => mark,
+        _ => Mark { epoch, ..Mark::default() },
+    };
+    mark.votes.rotate_right(1);
+    mark.votes[0] = vote;
+    mark
 }
 
 #[cfg(test)]
@@ -221,13 +226,13 @@ mod tests {
             let open_mark =
                 || VoteMark::open(&simulation.start_process("node"), Default::default(), Default::default());
             assert_eq!(open_mark().unwrap().get_votes(1), MarkedVotes::Missing);
-            open_mark().unwrap().record_vote(0, VoteId { view: 9, kind: VoteKind::Unknown }).unwrap();
+            open_mark().unwrap().record_votes(&[(0, VoteId { view: 9, kind: VoteKind::Unknown })]).unwrap();
             assert_eq!(open_mark().unwrap().get_votes(1), MarkedVotes::Missing);
-            assert!(open_mark().unwrap().record_vote(1, VOTES[0]).unwrap());
+            assert_eq!(open_mark().unwrap().record_votes(&[(1, VOTES[0])]).unwrap(), 1);
             let mark = open_mark().unwrap();
             assert_eq!(mark.get_votes(2), MarkedVotes::Known(RecordedVotes::default()));
             assert_eq!(mark.get_votes(0), MarkedVotes::Superseded);
-            assert!(!mark.record_vote(0, VOTES[0]).unwrap());
+            assert_eq!(mark.record_votes(&[(0, VOTES[0])]).unwrap(), 1);
         });
     }
 
@@ -239,7 +244,7 @@ mod tests {
             VoteMark::open(&Runtime::new(config).unwrap(), NetworkId::default(), NodeId::default()).unwrap()
         };
         let (original, backup) = (tempfile::tempdir()?, tempfile::tempdir()?);
-        open_mark(original.path()).record_vote(0, VOTES[0])?;
+        open_mark(original.path()).record_votes(&[(0, VOTES[0])])?;
         assert!(!open_mark(original.path()).is_copy());
         // File times have the resolution of the kernel's tick.
         std::thread::sleep(std::time::Duration::from_millis(20));

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::future::ready;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use commonware_consensus::Heightable;
 use commonware_consensus::marshal::store::{Blocks, Certificates};
@@ -13,21 +14,32 @@ use commonware_consensus::types::Height;
 use commonware_cryptography::sha256::Digest;
 use commonware_runtime::Handle;
 use commonware_storage::archive::Identifier;
-use interlane_runtime::Runtime;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use interlane_runtime::{Instant, Runtime};
+use parking_lot::Mutex;
 
-use super::storage::retry_while_refused;
+use super::storage::{BlobStore, require_success, retry_while_refused, run_disk_job};
 use crate::catch_up::MARSHAL_FETCH_DISTANCE;
 use crate::certificate::{Finalization, Scheme};
 use crate::entry::Entry;
 use crate::progress::Progress;
 use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
 
+/// The entries of this long share one sync. No reader waits for it, and marshal's cache holds them until then.
+const SYNC_DELAY: Duration = Duration::from_millis(250);
+
+/// When a sync begins, and its completion.
+type ScheduledSync = (Instant, Shared<BoxFuture<'static, ()>>);
+
 #[derive(Clone)]
 pub(crate) struct MarshalArchive {
     pub runtime: Runtime,
     pub store: Arc<EntryStore>,
+    pub blobs: BlobStore,
     pub progress: Arc<Progress>,
     pub keeps_all_entries: bool,
+    pub scheduled_sync: Arc<Mutex<Option<ScheduledSync>>>,
 }
 
 /// Returns the index that `select_index` chooses, after leaving out each choice whose value proves damaged.
@@ -44,17 +56,8 @@ fn find_intact_index<V: ArchivedValue>(
 }
 
 impl MarshalArchive {
-    /// Returns the value of `result`. After an error it waits for the restart that reopens the files.
-    async fn require_success<T>(&self, result: Result<T, impl std::fmt::Display>) -> T {
-        match result.map_err(|error| format!("cannot store the log: {error}")) {
-            Ok(value) => return value,
-            Err(cause) => self.runtime.disk_health().report_fatal_write_error(cause),
-        }
-        std::future::pending().await
-    }
-
     async fn run_operation<T>(&self, operation: impl Fn() -> io::Result<T>) -> T {
-        self.require_success(retry_while_refused(&self.runtime, || ready(operation())).await).await
+        require_success(&self.runtime, retry_while_refused(&self.runtime, || ready(operation())).await).await
     }
 
     async fn read_value<V: ArchivedValue>(&self, archive: &Archive<V>, id: Identifier<'_, Digest>) -> Option<V> {
@@ -65,25 +68,36 @@ impl MarshalArchive {
         .await
     }
 
-    fn start_archive_sync(&self, sync: fn(&EntryStore) -> io::Result<()>) -> Handle<()> {
-        let (archive, store) = (self.clone(), self.store.clone());
-        let result = self.runtime.run_blocking(move || sync(&store));
-        Handle::from_future(async move {
-            archive.require_success(result.await).await;
-            Ok(())
-        })
+    async fn sync_archives(&self) {
+        let store = self.store.clone();
+        require_success(&self.runtime, self.runtime.run_blocking(move || store.sync()).await).await;
+    }
+
+    /// Returns the handle of a sync of both archives that begins within [`SYNC_DELAY`].
+    fn schedule_sync(&self) -> Handle<()> {
+        let (now, mut scheduled_sync) = (self.runtime.now(), self.scheduled_sync.lock());
+        scheduled_sync.take_if(|(start_at, _)| *start_at <= now);
+        let (_, sync) = scheduled_sync.get_or_insert_with(|| {
+            let archive = Self { scheduled_sync: Arc::default(), ..self.clone() };
+            let sync = async move {
+                archive.runtime.sleep_until(now + SYNC_DELAY).await;
+                archive.sync_archives().await;
+            };
+            (now + SYNC_DELAY, sync.boxed().shared())
+        });
+        Handle::from_future(sync.clone().map(Ok))
     }
 
     async fn prune_archive<V: ArchivedValue>(&self, select_archive: fn(&EntryStore) -> &Archive<V>, index: u64) {
         self.store.raise_pruned_index(index);
-        let start_attempt = || {
-            let (store, keeps_all_entries) = (self.store.clone(), self.keeps_all_entries);
-            self.runtime.run_blocking(move || {
-                store.write_pruned_index()?;
-                if keeps_all_entries { Ok(()) } else { select_archive(&store).remove_sections_below(index) }
-            })
+        let (store, blobs, keeps_all_entries) = (self.store.clone(), self.blobs.clone(), self.keeps_all_entries);
+        let prune = move || {
+            // After a crash, marshal must not continue from an entry that is gone.
+            blobs.sync_marshal_files()?;
+            store.write_pruned_index()?;
+            if keeps_all_entries { Ok(()) } else { select_archive(&store).remove_sections_below(index) }
         };
-        self.require_success(retry_while_refused(&self.runtime, start_attempt).await).await
+        run_disk_job(&self.runtime, prune).await
     }
 }
 
@@ -94,16 +108,18 @@ impl Blocks for MarshalArchive {
     async fn put(self, _digest: Digest, entry: &Arc<Entry>) -> Result<Self, Infallible> {
         self.run_operation(|| self.store.entries.insert_value(entry.height().get(), entry)).await;
         self.progress.observe_stored_header(&entry.block.header);
+        // Marshal reports an entry below its tip only after the sync.
+        self.progress.tip_index.send_modify(|_| {});
         Ok(self)
     }
 
     async fn sync(self) -> Result<Self, Infallible> {
-        self.start_archive_sync(|store| store.entries.sync()).await.ok();
+        self.sync_archives().await;
         Ok(self)
     }
 
     async fn start_sync(self) -> Result<(Self, Handle<()>), Infallible> {
-        let handle = self.start_archive_sync(|store| store.entries.sync());
+        let handle = self.schedule_sync();
         Ok((self, handle))
     }
 
@@ -145,12 +161,12 @@ impl Certificates for MarshalArchive {
     }
 
     async fn sync(self) -> Result<Self, Infallible> {
-        self.start_archive_sync(|store| store.certificates.sync()).await.ok();
+        self.sync_archives().await;
         Ok(self)
     }
 
     async fn start_sync(self) -> Result<(Self, Handle<()>), Infallible> {
-        let handle = self.start_archive_sync(|store| store.certificates.sync());
+        let handle = self.schedule_sync();
         Ok((self, handle))
     }
 

@@ -13,12 +13,13 @@ use rand::RngCore;
 use rand::rngs::StdRng;
 use tokio::sync::watch;
 
-use super::BlobStore;
 use super::clock::ActorClock;
+use super::{BlobStore, VoteQueue};
 
 struct Shared {
     runtime: Runtime,
     blobs: BlobStore,
+    vote_queue: VoteQueue,
     rng: Mutex<StdRng>,
     stopper: Mutex<Stopper>,
     /// Each running task holds a receiver.
@@ -32,11 +33,12 @@ struct Shared {
 pub(crate) struct Context(Arc<Shared>, Arc<ActorClock>);
 
 impl Context {
-    pub fn new(runtime: Runtime, blobs: BlobStore) -> Self {
+    pub fn new(runtime: Runtime, blobs: BlobStore, vote_queue: VoteQueue) -> Self {
         let rng = Mutex::new(runtime.create_rng());
         let [clock, voter_clock, batcher_clock] = std::array::from_fn(|_| ActorClock::new(&runtime));
         let (stopper, running_tasks) = (Mutex::new(Stopper::new()), watch::Sender::default());
-        Self(Arc::new(Shared { runtime, blobs, rng, stopper, running_tasks, voter_clock, batcher_clock }), clock)
+        let shared = Shared { runtime, blobs, vote_queue, rng, stopper, running_tasks, voter_clock, batcher_clock };
+        Self(Arc::new(shared), clock)
     }
 
     /// Signals the tasks to stop, and waits until all have ended.
@@ -61,6 +63,10 @@ impl Context {
 
     pub fn blobs(&self) -> &BlobStore {
         &self.0.blobs
+    }
+
+    pub fn vote_queue(&self) -> &VoteQueue {
+        &self.0.vote_queue
     }
 }
 

@@ -30,6 +30,8 @@ struct State {
     files: BTreeMap<String, Contents>,
     /// The encoded changes since the last sync.
     unsynced_changes: Vec<u8>,
+    /// Whether a sync has begun since the last call of [`MemoryDirectory::take_recent_sync`].
+    has_recent_sync: bool,
 }
 
 impl State {
@@ -99,9 +101,16 @@ impl MemoryDirectory {
         self.state.lock().record_change(name, Change::Remove)
     }
 
-    fn sync(&self) -> io::Result<()> {
+    /// Returns whether a sync has begun since the previous call.
+    pub fn take_recent_sync(&self) -> bool {
+        std::mem::take(&mut self.state.lock().has_recent_sync)
+    }
+
+    /// Makes every change durable. It blocks on the disk.
+    pub fn sync(&self) -> io::Result<()> {
         let mut log = self.log.lock();
         let mut state = self.state.lock();
+        state.has_recent_sync = true;
         let state_bytes = state.files.values().map(|contents| contents.lock().len() as u64).sum();
         let image = log.needs_image(state_bytes).then(|| state.encode_image()).transpose()?;
         let changes = std::mem::take(&mut state.unsynced_changes);

@@ -11,6 +11,7 @@ mod memory_directory;
 mod outbound;
 mod storage;
 mod transport;
+mod vote_queue;
 mod write_ahead_log;
 
 pub(crate) use archive::MarshalArchive;
@@ -20,3 +21,4 @@ pub(crate) use outbound::Outbound;
 pub(crate) use storage::{BlobStore, MARSHAL_PARTITION_PREFIX, format_journal_partition};
 pub use storage::{LOG_DIRECTORY, set_log_aside};
 pub(crate) use transport::{Transport, VoteObservers};
+pub(crate) use vote_queue::VoteQueue;

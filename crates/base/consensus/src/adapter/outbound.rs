@@ -15,6 +15,7 @@ use interlane_wire::log::{BackfillMessage, BlockMessage, CompressedBlockMessage,
 
 use super::transport::{Channel, EpochRoute, Transport, decode_vote};
 use crate::certificate::Certificate;
+use crate::vote_mark::VoteId;
 
 #[derive(Clone)]
 pub(crate) struct Outbound {
@@ -35,13 +36,24 @@ impl Outbound {
         self.route.as_ref().map_or(0, |route| route.number)
     }
 
-    /// Returns `false` for a vote that must not be sent.
-    fn record_vote(&self, bytes: Bytes) -> std::io::Result<bool> {
-        let vote = decode_vote(bytes)?;
+    fn enqueue_vote(&self, peers: Vec<NodeId>, bytes: Bytes) {
+        let vote = decode_vote(bytes.clone()).expect("simplex has just encoded the vote");
         if let Some(observers) = self.route.as_ref().and_then(|route| route.observers.as_ref()) {
             observers.view_timeouts.lock().record_own_vote(vote);
         }
-        Ok(vote.view >= self.min_vote_view && self.transport.0.vote_mark.record_vote(self.get_epoch_number(), vote)?)
+        let network = self.transport.0.network.clone();
+        let send = Box::new(move || network.broadcast(&peers, &ConsensusMessage::Vote(bytes)));
+        let send = (vote.view >= self.min_vote_view).then_some(send as _);
+        self.transport.0.vote_queue.push_vote(self.get_epoch_number(), vote, send);
+    }
+
+    /// Sends a certificate, which simplex addresses to all validators, once this node's vote in it is durable.
+    fn enqueue_certificate(&self, peers: Vec<NodeId>, bytes: Bytes) {
+        let Some(route) = self.route.clone() else { return };
+        let Ok(certificate) = Certificate::decode_cfg(bytes.clone(), &route.validators.len()) else { return };
+        let (outbound, epoch, vote) = (self.clone(), route.number, VoteId::from(&certificate));
+        let send = move || outbound.gossip_certificate(route, certificate, peers, bytes);
+        self.transport.0.vote_queue.run_after_vote(epoch, vote, send);
     }
 
     /// Returns the candidates that are not among `recipients`. They get every block and finalization.
@@ -50,11 +62,14 @@ impl Outbound {
         sets.candidates.iter().copied().filter(|candidate| !recipients.contains(candidate)).collect()
     }
 
-    /// Sends a certificate that simplex addresses to all of `peers`.
-    fn gossip_certificate(&self, mut peers: Vec<NodeId>, bytes: Bytes) {
+    fn gossip_certificate(
+        &self,
+        route: Arc<EpochRoute>,
+        certificate: Certificate,
+        mut peers: Vec<NodeId>,
+        bytes: Bytes,
+    ) {
         let network = self.transport.0.network.clone();
-        let Some(route) = self.route.clone() else { return };
-        let Ok(certificate) = Certificate::decode_cfg(bytes.clone(), &route.validators.len()) else { return };
         let candidates = self.list_other_candidates(&peers);
         let deferred = route.gossip.defer_peers(&certificate, network.node_id(), &mut peers);
         if matches!(certificate, Certificate::Finalization(_)) {
@@ -119,19 +134,16 @@ impl CheckedSender for AddressedOutbound<'_> {
             peers.extend(outbound.list_other_candidates(&peers));
         }
         match outbound.channel {
-            Channel::Vote => match outbound.record_vote(bytes.clone()) {
-                Ok(false) => {}
-                Ok(true) => shared.network.broadcast(&peers, &ConsensusMessage::Vote(bytes)),
-                Err(error) => {
-                    tracing::error!(%error, "cannot write the vote mark, so the vote is not sent");
-                    return Unreliable::Rejected;
-                }
-            },
-            Channel::Certificate if is_broadcast => outbound.gossip_certificate(peers, bytes),
-            Channel::Certificate => shared.network.broadcast(&peers, &ConsensusMessage::Certificate(bytes)),
+            Channel::Vote => outbound.enqueue_vote(peers, bytes),
+            Channel::Certificate | Channel::Resolver if !shared.vote_queue.has_capacity() => {
+                return Unreliable::Rejected;
+            }
+            Channel::Certificate => outbound.enqueue_certificate(peers, bytes),
             Channel::Resolver => {
-                let epoch = EpochNumber(outbound.get_epoch_number());
-                shared.network.broadcast(&peers, &ConsensusMessage::Resolver(bytes, epoch));
+                let message = ConsensusMessage::Resolver(bytes, EpochNumber(outbound.get_epoch_number()));
+                let network = shared.network.clone();
+                // An answer holds a certificate.
+                shared.vote_queue.run_after_all_votes(move || network.broadcast(&peers, &message));
             }
             Channel::Block if shared.has_regions() => {
                 shared.network.broadcast(&peers, &CompressedBlockMessage(CompressedField::compress_bytes(&bytes)));

@@ -1,9 +1,10 @@
 //! The blobs of the consensus library, as files named `<partition>.<blob name in hexadecimal>`.
 //!
-//! The vote journal and marshal's caches are synced several times in each view, so each is a [`MemoryDirectory`]. They
-//! are separate so that a vote never waits for a block.
+//! The library syncs the vote journal and marshal's caches several times in each view, so each is a [`MemoryDirectory`].
+//! They are separate so that a vote never waits for a block. Only some syncs reach the disk: see [`SyncPolicy`].
 
 use std::collections::BTreeSet;
+use std::future::ready;
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -11,12 +12,12 @@ use std::time::Duration;
 
 use alloy_primitives::hex;
 use commonware_runtime::{BlobVersion, Error, Handle, IoBufs, IoBufsMut, ReadOptions, Storage, WriteOptions};
+use futures::FutureExt;
 use interlane_runtime::{Directory, File, Runtime, is_resource_error};
 use rand::Rng;
 
-use super::Context;
 use super::memory_directory::MemoryDirectory;
-use super::write_ahead_log;
+use super::{Context, VoteQueue, write_ahead_log};
 
 const JOURNAL_PARTITION: &str = "journal";
 /// Precedes the number in the journal partitions of every epoch but the first.
@@ -26,6 +27,10 @@ pub(crate) const MARSHAL_PARTITION_PREFIX: &str = "marshal";
 /// all unversioned.
 pub const LOG_DIRECTORY: &str = "log-v1";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
+/// Parts of the names of marshal's partitions that hold only certificates, or how far it has come.
+const DEFERRED_PARTITION_FRAGMENTS: [&str; 3] = ["-notarizations-", "-finalizations-", "-application-metadata"];
+/// A directory that nothing has synced for this long is synced in the background.
+const IDLE_SYNC_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Returns the partition of the vote journal of `epoch`.
 pub(crate) fn format_journal_partition(epoch: u64) -> String {
@@ -48,7 +53,10 @@ pub(crate) struct BlobStore {
 impl BlobStore {
     pub fn open(runtime: &Runtime) -> io::Result<Self> {
         let directory = runtime.open_directory(LOG_DIRECTORY)?;
-        let open_directory = |name| MemoryDirectory::open(&directory, name, runtime.create_rng().random());
+        let open_directory = |name| {
+            let opened = MemoryDirectory::open(&directory, name, runtime.create_rng().random());
+            opened.inspect(|opened| drop(runtime.spawn(sync_while_idle(runtime.clone(), opened.clone()))))
+        };
         Ok(Self {
             journal: open_directory(JOURNAL_PARTITION)?,
             marshal: open_directory(MARSHAL_PARTITION_PREFIX)?,
@@ -58,6 +66,16 @@ impl BlobStore {
 
     pub fn directory(&self) -> &Directory {
         &self.directory
+    }
+
+    /// Makes the vote journal durable. It blocks on the disk.
+    pub fn sync_journal(&self) -> io::Result<()> {
+        self.journal.sync()
+    }
+
+    /// Makes marshal's caches and its progress durable. It blocks on the disk.
+    pub fn sync_marshal_files(&self) -> io::Result<()> {
+        self.marshal.sync()
     }
 
     /// Opens a file that each sync of the vote journal makes durable, as does a sync of any other such file.
@@ -80,6 +98,16 @@ impl BlobStore {
 
     fn get_directory(&self, partition: &str) -> &Arc<MemoryDirectory> {
         if partition.starts_with(JOURNAL_PARTITION) { &self.journal } else { &self.marshal }
+    }
+}
+
+async fn sync_while_idle(runtime: Runtime, directory: Arc<MemoryDirectory>) {
+    loop {
+        runtime.sleep(IDLE_SYNC_INTERVAL).await;
+        if !directory.take_recent_sync() {
+            let directory = directory.clone();
+            run_disk_job(&runtime, move || directory.sync()).await;
+        }
     }
 }
 
@@ -123,6 +151,34 @@ where
     }
 }
 
+/// Returns the value of `result`. After an error it waits for the restart that reopens the files.
+pub(super) async fn require_success<T>(runtime: &Runtime, result: Result<T, impl std::fmt::Display>) -> T {
+    match result.map_err(|error| format!("cannot store the log: {error}")) {
+        Ok(value) => return value,
+        Err(cause) => runtime.disk_health().report_fatal_write_error(cause),
+    }
+    std::future::pending().await
+}
+
+/// Runs `job` on another thread, with [`retry_while_refused`] and [`require_success`].
+pub(super) async fn run_disk_job<T: Send + 'static>(
+    runtime: &Runtime,
+    job: impl Fn() -> io::Result<T> + Clone + Send + Sync + 'static,
+) -> T {
+    require_success(runtime, retry_while_refused(runtime, || runtime.run_blocking(job.clone())).await).await
+}
+
+/// What the library's sync of a blob waits for. Each directory keeps the order of its changes in a crash, so a sync
+/// that returns early only makes that crash look like an earlier one.
+enum SyncPolicy {
+    /// The disk. A vote to finalize a block promises that the block is durable.
+    Immediate,
+    /// Nothing. The vote journal has the certificates too, and marshal repeats what it has forgotten.
+    Deferred,
+    /// Capacity in the queue that syncs the journal before a vote leaves.
+    BeforeVotes(VoteQueue),
+}
+
 impl Storage for Context {
     type Blob = Blob;
 
@@ -134,7 +190,14 @@ impl Storage for Context {
     ) -> Result<(Blob, u64, BlobVersion), Error> {
         let file = self.blobs().get_directory(partition).open_file(format_file_name(partition, name))?;
         let length = file.get_length()?;
-        Ok((Blob { runtime: self.runtime().clone(), file }, length, *versions.end()))
+        let sync_policy = if partition.starts_with(JOURNAL_PARTITION) {
+            SyncPolicy::BeforeVotes(self.vote_queue().clone())
+        } else if DEFERRED_PARTITION_FRAGMENTS.iter().any(|fragment| partition.contains(fragment)) {
+            SyncPolicy::Deferred
+        } else {
+            SyncPolicy::Immediate
+        };
+        Ok((Blob { runtime: self.runtime().clone(), file, sync_policy }, length, *versions.end()))
     }
 
     async fn remove(&self, partition: &str, name: Option<&[u8]>) -> Result<(), Error> {
@@ -160,6 +223,7 @@ impl Storage for Context {
 pub(crate) struct Blob {
     runtime: Runtime,
     file: Arc<dyn File>,
+    sync_policy: SyncPolicy,
 }
 
 impl commonware_runtime::Blob for Blob {
@@ -200,6 +264,14 @@ impl commonware_runtime::Blob for Blob {
     }
 
     async fn start_sync(&self) -> Handle<()> {
+        match &self.sync_policy {
+            SyncPolicy::Immediate => {}
+            SyncPolicy::Deferred => return Handle::from_future(ready(Ok(()))),
+            SyncPolicy::BeforeVotes(queue) => {
+                let queue = queue.clone();
+                return Handle::from_future(async move { queue.wait_for_capacity().map(Ok).await });
+            }
+        }
         let (runtime, file) = (self.runtime.clone(), self.file.clone());
         // A failed sync may be retried, because the directory is then written anew.
         Handle::from_future(retry_while_refused(&self.runtime, move || {

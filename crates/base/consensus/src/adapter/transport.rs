@@ -28,6 +28,7 @@ use tokio::sync::mpsc;
 use super::certificate_gossip::CertificateGossip;
 use super::inbox::{Inbox, QUEUE_CAPACITY};
 use super::outbound::Outbound;
+use super::vote_queue::VoteQueue;
 use crate::Config;
 use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
@@ -36,7 +37,7 @@ use crate::peers::{PeerSets, Peers};
 use crate::progress::Progress;
 use crate::received_votes::ReceivedVotes;
 use crate::view_timeouts::ViewTimeouts;
-use crate::vote_mark::{VoteId, VoteMark};
+use crate::vote_mark::VoteId;
 
 /// A certificate of a thousand validators fits.
 const MAX_CONTROL_MESSAGE_BYTES: usize = 128 * 1024;
@@ -82,7 +83,7 @@ struct Routes {
 pub(super) struct Shared {
     pub network: Network,
     pub peers: Peers,
-    pub vote_mark: Arc<VoteMark>,
+    pub vote_queue: VoteQueue,
     pub backfill_requests: BackfillRequests,
     progress: Arc<Progress>,
     routes: Mutex<Routes>,
@@ -96,12 +97,12 @@ pub(super) struct Shared {
 pub(crate) struct Transport(pub(super) Arc<Shared>);
 
 impl Transport {
-    pub fn new(network: &Network, peers: Peers, vote_mark: Arc<VoteMark>, progress: Arc<Progress>) -> Self {
+    pub fn new(network: &Network, peers: Peers, vote_queue: VoteQueue, progress: Arc<Progress>) -> Self {
         let [blocks, backfill] = std::array::from_fn(|_| Inbox::new(peers.list_sources().len() + 1));
         let shared = Arc::new(Shared {
             network: network.clone(),
             peers,
-            vote_mark,
+            vote_queue,
             backfill_requests: BackfillRequests::new(network),
             progress,
             routes: Mutex::default(),

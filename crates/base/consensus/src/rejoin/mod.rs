@@ -21,6 +21,7 @@ use commonware_cryptography::certificate::Scheme as _;
 use commonware_cryptography::sha256::Digest;
 use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
+use futures::FutureExt;
 use interlane_primitives::ValidatorEpoch;
 use interlane_wire::Refusal;
 use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetReceivedVotes};
@@ -141,8 +142,8 @@ impl RejoinGuard {
     }
 
     async fn mark_unknown_votes(&self, view: u64) {
-        let vote = VoteId { view, kind: VoteKind::Unknown };
-        while let Err(error) = self.engine.vote_mark.record_vote(self.epoch.number, vote) {
+        let votes = [(self.epoch.number, VoteId { view, kind: VoteKind::Unknown })];
+        while let Err(error) = self.context.runtime().block_in_place(|| self.engine.vote_mark.record_votes(&votes)) {
             tracing::error!(%error, "cannot write the vote mark");
             self.context.runtime().sleep(REQUEST_TIMEOUT).await;
         }
@@ -184,15 +185,17 @@ impl RejoinGuard {
     /// Answers other validators' guards. A node that may have lost votes knows too little until it has rejoined, and a
     /// forced peer would take a certificate from it for that of a survivor. Only epoch 0 starts without vote marks.
     fn serve_peers(&self, status: JournalStatus) {
-        let (progress, epoch) = (self.progress.clone(), self.epoch.number);
+        let (progress, epoch, vote_queue) = (self.progress.clone(), self.epoch.number, self.engine.vote_queue.clone());
         self.engine.network.serve_calls(move |_, GetHighestCertificate(requested)| {
             let certificate = progress.highest_certificate.lock().as_ref().map(Encode::encode);
-            std::future::ready(check_epoch(epoch, requested).and_then(|()| match status {
+            let answer = check_epoch(epoch, requested).and_then(|()| match status {
                 JournalStatus::Current => Ok(certificate),
                 JournalStatus::Lost { has_voted: false } if epoch == 0 && certificate.is_none() => Ok(None),
                 JournalStatus::Abandoned if epoch == 0 => Ok(None),
                 _ => Err(Refusal::Unavailable("the validator is rejoining".into())),
-            }))
+            });
+            // The certificate can contain a vote of this node.
+            vote_queue.wait_for_votes().map(|()| answer)
         });
     }
 

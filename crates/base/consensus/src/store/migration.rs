@@ -80,15 +80,19 @@ mod tests {
     use interlane_runtime::simulation::Simulation;
 
     use super::*;
-    use crate::adapter::{BlobStore, Context};
+    use crate::adapter::{BlobStore, Context, VoteQueue};
     use crate::entry::Entry;
     use crate::store::{Archive, ArchivedValue};
+    use crate::vote_mark::VoteMark;
 
     #[test]
     fn archive_of_the_library_opens_whole_even_with_a_damaged_page_of_keys() {
         Simulation::run(1, |simulation| async move {
             let runtime = simulation.start_process("replica");
-            let context = Context::new(runtime.clone(), BlobStore::open(&runtime).unwrap());
+            let blobs = BlobStore::open(&runtime).unwrap();
+            let vote_mark = VoteMark::open(&runtime, Default::default(), Default::default()).unwrap();
+            let context =
+                Context::new(runtime.clone(), blobs.clone(), VoteQueue::start(&runtime, blobs, vote_mark.into()));
             let config = prunable::Config {
                 translator: EightCap,
                 metadata_partition: "journal-metadata".into(),
