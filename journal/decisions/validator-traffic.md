@@ -48,3 +48,8 @@ A run with terms of 16 views says nothing about them: a starved validator was 1,
 
 - Sync only before a vote is sent. That changes the argument for safety after a crash, so it needs a review.
 - Add feeds one at a time after a gap.
+
+## The second question for separate machines
+
+With [grouped syncs](vote-syncs.md) and probes before feeds, do 40 validators meet their bounds under 30,000 tx/s from HTTP wallets, and where does the time go?
+Wallets need more machines than batches: an earlier run saturated the tunnels of 12 servers. So the smallest cluster has 24 rollup hosts and 18 clients of four cores, and 292 cores in all.

@@ -1,19 +1,22 @@
 //! The stream of verified base blocks.
 //!
 //! A feed subscribes to several validators at once and takes each block from whichever sends it first. It has f+1 of
-//! them, so that one is correct, until it has caught up and whenever blocks stop. Otherwise it has at most three.
+//! them, so that one is correct, until it has caught up, and then at most three. Whenever blocks stop, it asks the rest of
+//! f+1 validators for their heads, and adds those that are ahead.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{NodeId, ValidatorEpoch, get_fault_tolerance};
 use interlane_runtime::{Instant, Sleep};
 use interlane_wire::Refusal;
-use interlane_wire::base::{CompressedBaseUpdate, SubscribeBase, SubscribeCompressedBase};
+use interlane_wire::base::{CompressedBaseUpdate, GetBaseStatus, SubscribeBase, SubscribeCompressedBase};
 use tracing::{debug, warn};
 
 use crate::source_selection::{ExpectedArrival, RETAINED_SOURCE_COUNT, SourceLag, TrialStep, Trials};
@@ -24,9 +27,13 @@ use crate::{BaseClient, BaseEvent, BaseView, FeedError, FetchError, Verification
 const RETRY_DELAY: Duration = Duration::from_millis(25);
 /// Keeps a validator that floods the feed from starving the other sources.
 const MAX_UPDATES_PER_POLL: usize = 1024;
-/// A feed returns to f+1 sources after this long, plus four block times and a round trip, without a block, or
+/// A feed probes other validators after this long, plus four block times and a round trip, without a block, or
 /// once its blocks are twice that late.
 const STALL_TIMEOUT: Duration = Duration::from_millis(200);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Yields a validator, and the log index of the head that it claims.
+type Probe = BoxFuture<'static, (NodeId, Result<u64, NetworkError>)>;
 
 /// One subscription of a feed.
 struct Source {
@@ -62,6 +69,7 @@ pub struct BaseFeed {
     expected_arrival: ExpectedArrival,
     /// Runs from the last block, while the feed has fewer than f+1 sources.
     stall_timer: Option<Sleep>,
+    probes: FuturesUnordered<Probe>,
     /// Blocks above the head that need no certificate.
     proved_hashes: ProvedHashes,
     /// The validators without a subscription, in the order in which they are tried.
@@ -81,6 +89,7 @@ impl BaseFeed {
             trials: Trials::start(client.runtime().now()),
             expected_arrival: ExpectedArrival::default(),
             stall_timer: None,
+            probes: FuturesUnordered::new(),
             client,
             view,
             proved_hashes: ProvedHashes::new(),
@@ -127,8 +136,7 @@ impl BaseFeed {
 
     /// Records that the source at `index` has sent a new head.
     fn record_head(&mut self, index: usize) {
-        let (runtime, round_trip) = (self.client.runtime().clone(), self.view.registry().get_round_trip());
-        let now = runtime.now();
+        let (now, round_trip) = (self.client.runtime().now(), self.view.registry().get_round_trip());
         self.sources.iter_mut().for_each(|source| source.lag.record_head(now));
         self.sources[index].lag.record_delivery(now);
         if self.has_caught_up && self.has_trials() {
@@ -141,10 +149,40 @@ impl BaseFeed {
                 None => {}
             }
         }
-        let timeout = STALL_TIMEOUT + 4 * self.client.light_client().parameters().block_time() + round_trip;
         let expected_at = self.expected_arrival.record_block(self.view.head().header.timestamp_ms, now);
-        let deadline = now.min(expected_at + timeout) + timeout;
-        self.stall_timer = (self.sources.len() < self.count_with_one_correct()).then(|| runtime.sleep_until(deadline));
+        self.start_stall_timer(now.min(expected_at + self.get_stall_timeout()));
+    }
+
+    fn get_stall_timeout(&self) -> Duration {
+        STALL_TIMEOUT + 4 * self.client.light_client().parameters().block_time() + self.view.registry().get_round_trip()
+    }
+
+    fn start_stall_timer(&mut self, start: Instant) {
+        let create_timer = || self.client.runtime().sleep_until(start + self.get_stall_timeout());
+        self.stall_timer = (self.sources.len() < self.count_with_one_correct()).then(create_timer);
+    }
+
+    /// Asks as many validators for their heads as make f+1 with the sources. Usually the log itself has paused, and a
+    /// subscription to each would multiply every validator's traffic just when it resumes.
+    fn start_probes(&mut self) {
+        let probe_count = self.count_with_one_correct().saturating_sub(self.sources.len());
+        for &validator in self.idle_validators.iter().take(probe_count) {
+            let call = self.client.network().call(validator, &GetBaseStatus, PROBE_TIMEOUT);
+            self.probes.push(call.map(move |status| (validator, status.map(|status| status.head.log_index))).boxed());
+        }
+        self.idle_validators.rotate_left(probe_count.min(self.idle_validators.len()));
+    }
+
+    /// Adds `validator` as a source, until the next trial ends.
+    fn add_probed_source(&mut self, validator: NodeId) {
+        if self.sources.len() < self.count_with_one_correct()
+            && let Some(index) = self.idle_validators.iter().position(|&idle| idle == validator)
+        {
+            metrics::counter!("interlane_feed_probed_sources_total").increment(1);
+            self.idle_validators.make_contiguous()[..=index].rotate_right(1);
+            self.add_sources(self.sources.len() + 1);
+            self.trials = Trials::start(self.client.runtime().now());
+        }
     }
 
     /// Keeps the sources that have sent the last `block_count` blocks first. The next trial starts at once unless both
@@ -198,9 +236,21 @@ impl BaseFeed {
         }
         if self.stall_timer.take_if(|timer| timer.poll_unpin(context).is_ready()).is_some() {
             metrics::counter!("interlane_feed_stall_timeouts_total").increment(1);
-            (self.trials, self.expected_arrival) = (Trials::start(self.client.runtime().now()), Default::default());
-            self.add_sources(self.count_with_one_correct());
+            self.expected_arrival = ExpectedArrival::default();
+            self.start_probes();
+            self.start_stall_timer(self.client.runtime().now());
             context.waker().wake_by_ref();
+        }
+        while let Poll::Ready(Some((validator, head_index))) = self.probes.poll_next_unpin(context) {
+            match head_index {
+                Ok(head_index) if head_index <= self.view.head().header.log_index => {}
+                // A subscription finds out why a validator refuses, as after a change of the rules or of the epoch.
+                Ok(_) | Err(NetworkError::Refused(_) | NetworkError::Malformed { .. }) => {
+                    self.add_probed_source(validator);
+                    context.waker().wake_by_ref();
+                }
+                Err(_) => self.client.check_handovers(validator),
+            }
         }
         Poll::Pending
     }

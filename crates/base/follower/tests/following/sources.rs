@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use interlane_runtime::{Instant, Runtime};
+use interlane_wire::base::{BaseStatus, GetBaseStatus};
 use parking_lot::Mutex;
 
 use super::*;
@@ -35,6 +36,14 @@ impl Validators {
         for (index, key) in network.validators.iter().enumerate() {
             let runtime = simulation.start_process(&format!("base-{index}"));
             let server = Network::from_genesis(&runtime, &network.genesis, Some(key.clone()));
+            let (shared, entries) = (validators.clone(), log.clone());
+            server.serve_calls(move |_, GetBaseStatus| {
+                let (delay, now) = (shared.delays.lock()[index], shared.runtime.now());
+                let is_committed =
+                    |update: &&BaseUpdate| shared.get_commit_time(update.header.log_index) + delay <= now;
+                let head = entries.iter().rfind(is_committed).unwrap_or(&entries[0]).header.clone();
+                std::future::ready(Ok(BaseStatus { head, earliest_height: 0, is_ready: true }))
+            });
             let (validators, log) = (validators.clone(), log.clone());
             server.serve_subscriptions(move |_, SubscribeBase { start_height, .. }, mut publisher| {
                 let (validators, log) = (validators.clone(), log.clone());
@@ -120,6 +129,21 @@ fn sources_that_delay_each_block_a_little_more_gain_less_than_a_second() {
                 max_delay = max_delay.max(validators.measure_max_delay(&mut feed, log_index).await);
             }
             assert!((400..820).contains(&max_delay.as_millis()), "seed {seed}: {max_delay:?}");
+        });
+    }
+}
+
+#[test]
+fn a_pause_of_the_log_itself_adds_no_source() {
+    for seed in 0..3 {
+        Simulation::run(seed, |simulation| async move {
+            let (validators, mut feed) = Validators::start(&simulation);
+            validators.measure_max_delay(&mut feed, 110).await;
+            validators.delays.lock().fill(Duration::from_secs(2));
+            validators.measure_max_delay(&mut feed, 160).await;
+            // f+1 sources would send five copies of each. The source of a new trial repeats four unfinalized blocks.
+            let copy_count = validators.count_copies(115..130);
+            assert!(copy_count <= 3 * 15 + 4, "seed {seed}: {copy_count} copies");
         });
     }
 }
