@@ -63,6 +63,10 @@ impl LeaderSchedule {
         view.checked_next_multiple_of(self.get_term_length()).unwrap_or(u64::MAX)
     }
 
+    pub fn is_term_start(&self, view: u64) -> bool {
+        view.saturating_sub(1).is_multiple_of(self.get_term_length())
+    }
+
     /// Returns whether a late proposal in `view` may be due to the previous term, and not to its own leader.
     pub fn is_term_opening(&self, view: u64) -> bool {
         self.get_term_length() > 1 && view.saturating_sub(1) % self.get_term_length() < OPENING_VIEW_COUNT

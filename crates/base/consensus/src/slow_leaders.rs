@@ -183,7 +183,9 @@ impl SlowLeaders {
             others.sort_by_key(|&other| Reverse(self.leaders[other].suspended_until));
             others.into_iter().skip(spare_count - 1).for_each(|other| self.leaders[other].suspended_until = None);
         }
-        let should_skip = self.leaders[index].suspended_until.is_some();
+        // Within a term the votes for a proposal precede its view. A skip would then only withhold the votes to finalize.
+        let is_too_late = !self.schedule.is_term_start(view) && view <= self.last_turn.0;
+        let should_skip = self.leaders[index].suspended_until.is_some() && !is_too_late;
         self.skipped_view = should_skip.then_some(view).or(self.skipped_view);
         should_skip
     }
@@ -257,6 +259,23 @@ mod tests {
         };
         assert_eq!(find_first_skip(|position| if [3, 4].contains(&position) { 75 } else { 0 }), None);
         assert_eq!(find_first_skip(|_| 75), Some(15));
+    }
+
+    #[test]
+    fn within_a_term_a_view_is_not_skipped_once_its_proposal_has_arrived() {
+        let parameters = interlane_primitives::ConsensusParameters::for_round_trip(140, 50);
+        let validators = vec![Default::default(); 4];
+        let epoch = interlane_primitives::ValidatorEpoch { validators, parameters, ..Default::default() };
+        let schedule = LeaderSchedule::new(&epoch, BLOCK_TIME, Duration::MAX);
+        let (mut judge, mut now) = (SlowLeaders::new(schedule, 0, BLOCK_TIME), Instant::default());
+        let first_skipped = (1..200).find(|&view| {
+            now += BLOCK_TIME + Duration::from_millis(if schedule.get_leader_index(view) == 2 { 75 } else { 0 });
+            (0..4).for_each(|index| judge.record_vote(index, view, VoteKind::Notarize, now));
+            let is_skipped = judge.enter_view(view, now);
+            judge.record_certificate(view, true, now);
+            is_skipped
+        });
+        assert_eq!(first_skipped, Some(41), "the start of the slow leader's next term");
     }
 
     #[test]
