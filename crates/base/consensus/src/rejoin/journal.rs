@@ -27,6 +27,12 @@ impl JournalSummary {
     pub(super) fn covers_vote(&self, vote: &VoteId) -> bool {
         vote.view <= self.finalized_view || self.votes.contains(vote)
     }
+
+    /// Returns the highest vote of each kind.
+    pub(super) fn list_highest_votes(&self) -> Vec<VoteId> {
+        let find_vote = |kind| self.votes.iter().rfind(|vote| vote.kind == kind).copied();
+        [VoteKind::Nullify, VoteKind::Finalize, VoteKind::Notarize].into_iter().filter_map(find_vote).collect()
+    }
 }
 
 impl RejoinGuard {

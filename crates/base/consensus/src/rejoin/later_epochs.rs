@@ -11,6 +11,7 @@ use commonware_cryptography::certificate::Scheme as _;
 
 use super::RejoinGuard;
 use crate::certificate::Finalization;
+use crate::vote_mark::VoteId;
 
 impl RejoinGuard {
     /// Completes once the proof is recorded. A member of the epoch calls it only after it has started to vote.
@@ -25,7 +26,7 @@ impl RejoinGuard {
         }
         if self.scheme.me().is_none() {
             // With a mark, a new validator can vote after a restart even if the next epoch has no quorum without it.
-            self.mark_unknown_votes(0).await;
+            self.mark_votes([VoteId::default()]).await;
             self.accept_mark_copy();
         }
         are_unused.store(true, Ordering::Relaxed);

@@ -116,6 +116,8 @@ impl RejoinGuard {
         }
         let last_voted_view = known_votes.iter().map(|vote| vote.view).max().unwrap_or(0);
         let start = if is_current(&known_votes) {
+            // A crash can come between the two syncs, and simplex then replays certificates that contain those votes.
+            self.mark_votes(journal.list_highest_votes()).await;
             VotingStart::FromJournal
         } else if is_forced {
             self.serve_peers(JournalStatus::Abandoned);
@@ -141,8 +143,8 @@ impl RejoinGuard {
         }
     }
 
-    async fn mark_unknown_votes(&self, view: u64) {
-        let votes = [(self.epoch.number, VoteId { view, kind: VoteKind::Unknown })];
+    async fn mark_votes(&self, votes: impl IntoIterator<Item = VoteId>) {
+        let votes = Vec::from_iter(votes.into_iter().map(|vote| (self.epoch.number, vote)));
         while let Err(error) = self.context.runtime().block_in_place(|| self.engine.vote_mark.record_votes(&votes)) {
             tracing::error!(%error, "cannot write the vote mark");
             self.context.runtime().sleep(REQUEST_TIMEOUT).await;
@@ -221,7 +223,7 @@ impl RejoinGuard {
             if self.engine.handovers.epochs().get_newest().number > self.epoch.number {
                 return std::future::pending().await;
             }
-            self.mark_unknown_votes(last_unsafe_view).await;
+            self.mark_votes([VoteId { view: last_unsafe_view, kind: VoteKind::Unknown }]).await;
             if last_unsafe_view == 0 {
                 return None;
             }

@@ -15,6 +15,7 @@ use interlane_primitives::{ConsensusParameters, LogCertificate, codec};
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::log::{ConsensusMessage, EpochNumber, GetHighestCertificate};
 use parking_lot::Mutex;
+use rand::prelude::*;
 
 use crate::cluster::{BLOCK_TIME, Cluster, HOSTS};
 
@@ -97,4 +98,48 @@ fn a_slow_disk_that_every_quorum_needs_does_not_lengthen_the_block_interval() {
     };
     let [fast_ms, slow_ms] = [0, 12].map(measure_duration_ms);
     assert!(slow_ms < fast_ms * 5 / 4, "240 entries took {slow_ms} ms with slow syncs, and {fast_ms} ms without");
+}
+
+/// With slow disks, journals and archives lag far behind what the replicas have published.
+fn run_power_losses(seed: u64) {
+    Simulation::run(seed, |simulation| async move {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut cluster = Cluster::start(simulation.clone()).await;
+        if rng.random() {
+            cluster.next_parameters = ConsensusParameters::for_round_trip(140, BLOCK_TIME.as_millis() as u64);
+            cluster.hand_over(&[0, 1, 2, 3]).await;
+        }
+        if rng.random() {
+            cluster.stop_replica(rng.random_range(0..4));
+        }
+        let replicas = Vec::from_iter(cluster.logs.keys().copied());
+        for _ in 0..4 {
+            for &replica in &replicas {
+                let max_delay_ms = *[1, 12, 60, 400].choose(&mut rng).unwrap();
+                simulation.set_sync_delay(HOSTS[replica], Duration::from_millis(rng.random_range(0..=max_delay_ms)));
+            }
+            simulation.sleep(Duration::from_millis(rng.random_range(200..1_500))).await;
+            if replicas.len() == 4 && rng.random() {
+                cluster.plan_handover(&[0, 1, 2, 3]);
+                simulation.sleep(Duration::from_millis(rng.random_range(0..400))).await;
+            }
+            let newest = *replicas.iter().max_by_key(|replica| cluster.logs[replica].get_tip_index()).unwrap();
+            let log = &cluster.logs[&newest];
+            let published = cluster.read_header(newest, log.get_tip_index()).await;
+            let is_total: bool = rng.random();
+            let stopped = Vec::from_iter(replicas.iter().copied().filter(|_| is_total || rng.random()));
+            stopped.iter().for_each(|&replica| simulation.cut_power(HOSTS[replica]));
+            replicas.iter().for_each(|&replica| simulation.set_sync_delay(HOSTS[replica], Duration::ZERO));
+            for replica in stopped {
+                cluster.start_replica(replica).await;
+            }
+            cluster.wait_for_agreement().await;
+            cluster.assert_committed(&published).await;
+        }
+    });
+}
+
+#[test]
+fn power_losses_behind_slow_disks_lose_no_published_entry() {
+    (0..8).for_each(run_power_losses);
 }
