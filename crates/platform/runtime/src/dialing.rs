@@ -6,6 +6,8 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use itertools::Itertools;
 use tokio::net::TcpStream;
 
+use crate::socket::create_tcp_socket;
+
 /// How long an attempt that has neither succeeded nor failed delays the next one.
 const ATTEMPT_DELAY: Duration = Duration::from_millis(250);
 
@@ -18,7 +20,7 @@ pub(crate) async fn connect_to_any(addresses: Vec<SocketAddr>) -> io::Result<Tcp
     let mut remaining = preferred.into_iter().interleave(others).peekable();
     let (mut attempts, mut last_error) = (FuturesUnordered::new(), io::ErrorKind::AddrNotAvailable.into());
     loop {
-        attempts.extend(remaining.next().map(TcpStream::connect));
+        attempts.extend(remaining.next().map(async |address| create_tcp_socket(address)?.connect(address).await));
         tokio::select! {
             result = attempts.next() => match result {
                 Some(Ok(stream)) => return Ok(stream),
@@ -55,6 +57,19 @@ mod tests {
         let addresses = vec![silent_address, closed_socket.local_addr().unwrap(), listener.local_addr().unwrap()];
         let stream = timeout(Duration::from_secs(30), connect_to_any(addresses)).await.unwrap().unwrap();
         assert_eq!(stream.peer_addr().unwrap(), listener.local_addr().unwrap());
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn neither_end_of_a_connection_uses_bbr() -> io::Result<()> {
+        let address = "127.0.0.1:0".parse().unwrap();
+        let socket = create_tcp_socket(address)?;
+        socket.bind(address)?;
+        let listener = socket.listen(1)?;
+        for stream in [connect_to_any(vec![listener.local_addr()?]).await?, listener.accept().await?.0] {
+            assert!(!socket2::SockRef::from(&stream).tcp_congestion()?.starts_with(b"bbr"));
+        }
+        Ok(())
     }
 
     #[tokio::test]

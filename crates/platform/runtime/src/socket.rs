@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{IpAddr, Ipv6Addr, ToSocketAddrs},
+    net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs},
     sync::Arc,
 };
 
@@ -28,6 +28,20 @@ pub fn get_host_prefix(address: IpAddr) -> IpAddr {
         IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & u128::MAX << 64).into(),
         address => address,
     }
+}
+
+/// Creates a socket for the family of `address`. Accepted connections inherit its congestion control.
+pub(crate) fn create_tcp_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    // BBR spreads each burst over time, and every 10 s allows only four packets in flight, which delays votes and blocks
+    // by up to two round trips (`journal/decisions/congestion-control.md`). Only Reno is open to every user.
+    #[cfg(target_os = "linux")]
+    if let options = socket2::SockRef::from(&socket)
+        && options.tcp_congestion().is_ok_and(|name| name.starts_with(b"bbr"))
+    {
+        options.set_tcp_congestion(b"cubic").or_else(|_| options.set_tcp_congestion(b"reno")).ok();
+    }
+    Ok(socket)
 }
 
 /// Which way bytes move, as the process that opened the connection sees it.
@@ -67,7 +81,7 @@ pub enum Listener {
 impl Listener {
     pub(crate) fn bind_tcp(address: &str) -> io::Result<Self> {
         let address = address.to_socket_addrs()?.next().ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+        let socket = create_tcp_socket(address)?;
         // A restarted node must get its port back while old connections are in TIME_WAIT.
         socket.set_reuseaddr(true)?;
         socket.bind(address)?;

@@ -106,7 +106,10 @@ impl Cluster {
     pub async fn start(simulation: Simulation, arguments: &Arguments, allocation: Allocation) -> anyhow::Result<Self> {
         let (hosts, round_trips_ms) = (create_hosts(arguments), arguments.layout.get_round_trips_ms());
         let round_trip_ms = round_trips_ms.iter().copied().flatten().copied().max().unwrap_or(0);
-        let genesis = Arc::new(create_genesis(&hosts, round_trip_ms, &allocation)?);
+        let mut genesis = create_genesis(&hosts, round_trip_ms, &allocation)?;
+        let parameters = &mut genesis.registry.rules.membership.parameters;
+        parameters.term_length = arguments.term_length.unwrap_or(parameters.term_length);
+        let genesis = Arc::new(genesis);
         let is_running = |&region: &usize| arguments.fault != Fault::DeadRegion || region != arguments.fault_region;
         let client_regions = (0..3).filter(is_running).collect();
         let cluster = Self { simulation, genesis, event_times: Arc::default(), client_regions, hosts, round_trips_ms };

@@ -87,6 +87,9 @@ struct Arguments {
     /// With 0, the validators are the storage group
     #[arg(long, default_value_t = 0)]
     storage_count: usize,
+    /// Replaces the term length that the round trips imply
+    #[arg(long)]
+    term_length: Option<u32>,
     /// Starts with the measured period
     #[arg(long, value_enum, default_value = "none")]
     fault: Fault,
