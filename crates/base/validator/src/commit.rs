@@ -11,7 +11,7 @@ use interlane_settlement::{SettlementError, list_extended_notices};
 use crate::archiver::ArchiveWrite;
 use crate::chain::CommittedBlock;
 use crate::signatures::CheckedByQuorum;
-use crate::validator::Validator;
+use crate::validator::{MAX_UNAPPLIED_ENTRIES, Validator};
 
 /// How long a committed entry may be missing before the validator asks whether its peers have pruned it.
 const BACKFILL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -88,6 +88,10 @@ impl Validator {
         let mut progress = self.progress.lock();
         progress.live_entry_count += u64::from(is_live || is_followed);
         let commit_interval = now - std::mem::replace(&mut progress.last_commit_at, now);
+        // After a restart, the first entries can be old ones that were applied as the ancestors of a proposal.
+        if is_live && progress.live_entry_count > MAX_UNAPPLIED_ENTRIES && !finalized.is_empty() {
+            progress.finalization_times.record_block(&head.settlement, head.applied_at);
+        }
         drop(progress);
         if is_live && let Some(epoch) = parent.settlement.header().decode_next_epoch() {
             let block_interval_ms = block.header.timestamp_ms - parent.settlement.header().timestamp_ms;

@@ -24,6 +24,7 @@ mod queries;
 mod query_permits;
 mod retention;
 mod server;
+mod signal_age;
 mod signatures;
 mod snapshot_sync;
 mod validator;

@@ -59,8 +59,9 @@ impl Validator {
             runtime.sleep(self.genesis.parameters.block_time()).await;
             return None;
         }
+        let (key, min_signal_height) = (self.network.key(), self.get_min_proposed_signal_height());
         let transition =
-            self.pools.build_block(&parent, timestamp_ms, started_at, self.network.key(), &self.signatures);
+            self.pools.build_block(&parent, timestamp_ms, started_at, min_signal_height, key, &self.signatures);
         if let Err(SettlementError::UnsupportedRules(unsupported)) = transition {
             self.request_upgrade(unsupported);
         }
@@ -82,7 +83,7 @@ impl Validator {
         }
         let ancestry = futures::stream::iter([block.clone(), parent.clone()]).chain(ancestry);
         let Ok(branch) = self.apply_ancestry(ancestry.boxed()).await? else { return Some(false) };
-        if !check_paid_items(&branch, &block, &parent) {
+        if !check_paid_items(&branch, &block, &parent) || !self.check_signal_ages(&block) {
             return Some(false);
         }
         let parent = self.apply_ancestry(futures::stream::iter([parent]).boxed()).await?.ok()?;

@@ -22,10 +22,11 @@ use crate::chain::{Chain, CommittedBlock, SNAPSHOT_INTERVAL};
 use crate::clock::BlockClock;
 use crate::pools::Pools;
 use crate::query_permits::QueryPermits;
+use crate::signal_age::FinalizationTimes;
 use crate::signatures::SignatureCache;
 
 /// With more committed entries than this to apply, the validator neither proposes nor verifies.
-const MAX_UNAPPLIED_ENTRIES: u64 = 16;
+pub(crate) const MAX_UNAPPLIED_ENTRIES: u64 = 16;
 /// After a restart the journal can replay one old proposal, so it takes two to show that the head is current.
 const REQUIRED_LIVE_ENTRIES: u64 = 2;
 
@@ -35,6 +36,7 @@ pub(crate) struct Progress {
     /// The committed entries that this process saw while they were proposals or, if it does not vote, as the tip.
     pub live_entry_count: u64,
     pub last_commit_at: Instant,
+    pub finalization_times: FinalizationTimes,
     /// Why the validator has stopped applying the log for good.
     pub halt_reason: Option<String>,
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use interlane_primitives::{
-    ApprovedChange, EpochEnd, EpochVote, FaultRequest, NodeGroup, NodeId, Parameters, Readiness, Registry,
+    ApprovedChange, EpochEnd, EpochVote, FaultRequest, Height, NodeGroup, NodeId, Parameters, Readiness, Registry,
     SignatureVerifier, Signed, SlotHeader,
 };
 use interlane_runtime::Instant;
@@ -80,11 +80,13 @@ impl ControlPool {
         parent: &Settlement,
         verifier: &dyn SignatureVerifier,
         now: Instant,
+        min_signal_height: Height,
     ) {
         for pending in &parent.registry().rules.membership.pending {
             let signals = pending.members.iter().filter_map(|&member| self.signals.get(&(pending.group, member)));
             let signals =
                 signals.filter(|(_, arrived_at)| now - *arrived_at <= SIGNAL_LIFETIME).map(|(signal, _)| signal);
+            let signals = signals.filter(|signal| signal.value.height >= min_signal_height);
             let signals = signals.filter(|signal| parent.check_readiness(signal, verifier).is_ok());
             // The members repeat their signals until there are enough.
             let _ = builder.add_readiness(signals.cloned().collect());

@@ -20,7 +20,7 @@ use budget::WorkBudget;
 pub(crate) use control::ControlPool;
 pub(crate) use forced::{ForcedPool, LedgerTransaction};
 pub(crate) use history::HistoryPool;
-use interlane_primitives::{NodeKey, Parameters, SignatureVerifier};
+use interlane_primitives::{Height, NodeKey, Parameters, SignatureVerifier};
 use interlane_runtime::Instant;
 use interlane_settlement::{SettlementError, Transition};
 use parking_lot::Mutex;
@@ -59,6 +59,7 @@ impl Pools {
         parent: &Branch,
         timestamp_ms: u64,
         now: Instant,
+        min_signal_height: Height,
         key: &NodeKey,
         verifier: &dyn SignatureVerifier,
     ) -> Result<Transition, SettlementError> {
@@ -75,7 +76,7 @@ impl Pools {
         self.attestations.lock().fill_block(&mut builder, settlement.registry(), now, self.budget);
         self.control.lock().fill_block(&mut builder, settlement.registry(), now);
         self.history.lock().fill_block(&mut builder, settlement, verifier);
-        self.control.lock().add_handovers(&mut builder, settlement, verifier, now);
+        self.control.lock().add_handovers(&mut builder, settlement, verifier, now, min_signal_height);
         // A full block has no room for the signal, which then waits for this validator's next proposal.
         let _ = builder.signal_support(key);
         Ok(builder.finish())

@@ -45,7 +45,7 @@ fn failed_attempts_are_bounded_and_not_repeated() {
     }
     let count_checks = |_| {
         let (verifier, timestamp_ms) = (RefusingVerifier::default(), parent.settlement.get_next_interval_ms());
-        pools.build_block(&parent, timestamp_ms, now, &keys.validators[0], &verifier).unwrap();
+        pools.build_block(&parent, timestamp_ms, now, 0, &keys.validators[0], &verifier).unwrap();
         verifier.0.get()
     };
     let counts = Vec::from_iter((0..40).map(count_checks));

@@ -10,10 +10,14 @@ use futures::future::BoxFuture;
 use interlane_consensus::{Ancestry, Application, Config, Log};
 use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_network::Direction;
-use interlane_primitives::{Address, Attestation, Block, Body, ForcedBatch, Hash, Hashable, Header, Item, Signed};
+use interlane_primitives::{
+    Address, ApprovedChange, Attestation, Block, Body, ForcedBatch, Hash, Hashable, Header, Item, NodeGroup, Readiness,
+    RegistryChange, RegistryOperation, Signed,
+};
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::Settlement;
-use interlane_wire::base::{BaseUpdate, ChainFilter, SubscribeBase};
+use interlane_wire::base::{BaseUpdate, ChainFilter, PostChange, SubscribeBase};
+use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, HOSTS, ROLLUP, TIMEOUT};
 use crate::forced::{LEDGER, create_version_2_item, list_forced_items, sign_transaction, start_version_1_cluster};
@@ -56,9 +60,7 @@ struct ForcedProposer {
 impl Application for ForcedProposer {
     fn propose(&self, ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
         Box::pin(async move {
-            let (blocks, verifier) = (ancestry.collect::<Vec<_>>().await, self.genesis.network_id());
-            let parent = (blocks.iter().rev().filter(|block| block.header.log_index > 0))
-                .fold(self.genesis.clone(), |parent, block| parent.apply(block, &verifier).unwrap().settlement);
+            let (parent, verifier) = (replay_ancestry(&self.genesis, ancestry).await, self.genesis.network_id());
             let mut builder = parent.begin_block(parent.get_next_interval_ms(), None, &verifier).unwrap();
             self.batches.iter().for_each(|batch| builder.add_forced(batch.clone()).unwrap());
             self.attestations.iter().for_each(|attestation| builder.add_attestation(attestation.clone()).unwrap());
@@ -69,6 +71,35 @@ impl Application for ForcedProposer {
     fn verify(&self, _ancestry: Ancestry) -> BoxFuture<'_, bool> {
         Box::pin(async { true })
     }
+}
+
+/// Proposes the lowest valid timestamp, and a handover with `signals` whenever settlement accepts them.
+struct HandoverProposer {
+    genesis: Settlement,
+    signals: Mutex<Vec<Signed<Readiness>>>,
+    handover_count: AtomicU64,
+}
+
+impl Application for HandoverProposer {
+    fn propose(&self, ancestry: Ancestry) -> BoxFuture<'_, Option<Arc<Block>>> {
+        Box::pin(async move {
+            let (parent, verifier) = (replay_ancestry(&self.genesis, ancestry).await, self.genesis.network_id());
+            let mut builder = parent.begin_block(parent.get_next_interval_ms(), None, &verifier).unwrap();
+            let is_handover = builder.add_readiness(self.signals.lock().clone()).is_ok();
+            self.handover_count.fetch_add(is_handover.into(), Ordering::Relaxed);
+            Some(Arc::new(builder.finish().block))
+        })
+    }
+
+    fn verify(&self, _ancestry: Ancestry) -> BoxFuture<'_, bool> {
+        Box::pin(async { true })
+    }
+}
+
+async fn replay_ancestry(genesis: &Settlement, ancestry: Ancestry) -> Settlement {
+    let blocks = ancestry.collect::<Vec<_>>().await;
+    (blocks.iter().rev().filter(|block| block.header.log_index > 0))
+        .fold(genesis.clone(), |parent, block| parent.apply(block, &genesis.network_id()).unwrap().settlement)
 }
 
 async fn start_liar(cluster: &mut Cluster, index: usize) -> Arc<ForkProposer> {
@@ -202,4 +233,42 @@ fn a_validator_that_never_reports_its_head_keeps_no_follower_from_catching_up() 
             simulation.runtime().timeout(TIMEOUT, cluster.client.watch_latest(ChainFilter::All)).await.unwrap();
         }
     });
+}
+
+/// HALT-23. The signers may have stopped during the halt, which adds no block to the age of their signals.
+#[test]
+fn a_readiness_signal_expires_during_a_halt() {
+    for (halt_s, restarts_validators, expected_epoch) in [(0, false, 1), (60, false, 0), (60, true, 0)] {
+        Simulation::run(1, |simulation| async move {
+            let mut cluster = Cluster::start(simulation.clone()).await;
+            let genesis = Settlement::from_genesis(&cluster.keys.genesis).unwrap();
+            let liar = Arc::new(HandoverProposer { genesis, signals: Mutex::default(), handover_count: 0.into() });
+            start_replica(&mut cluster, 3, liar.clone()).await;
+            let (keys, validators) = (&cluster.keys, cluster.keys.genesis.validators.clone());
+            let operation =
+                RegistryOperation::SetValidators { validators, parameters: Default::default(), is_immediate: true };
+            let change = RegistryChange { sequence: 0, operations: vec![operation] };
+            let signers = keys.governors.iter().chain(&keys.validators);
+            let signatures = signers.map(|key| key.sign_hash(keys.id(), change.compute_hash())).collect();
+            cluster.call(0, &PostChange(ApprovedChange { change, signatures })).await.unwrap();
+            cluster.finalize_blocks(20).await;
+
+            let (keys, finalized) = (&cluster.keys, cluster.feed.view().finalized());
+            let signals = Vec::from_iter(keys.validators.iter().map(|key| {
+                let readiness =
+                    finalized.registry.create_readiness(NodeGroup::Validators, key.id(), finalized.header.height);
+                key.sign(keys.id(), readiness.unwrap())
+            }));
+            HOSTS.iter().for_each(|host| simulation.set_isolated(host, true));
+            simulation.sleep(Duration::from_secs(halt_s)).await;
+            *liar.signals.lock() = signals;
+            simulation.heal_partitions();
+            for index in (0..3).filter(|_| restarts_validators) {
+                cluster.start_validator(index).await;
+            }
+            cluster.finalize_blocks(80).await;
+            assert!(liar.handover_count.load(Ordering::Relaxed) > 0);
+            assert_eq!(cluster.validators[&0].0.get_epoch().number, expected_epoch, "after a halt of {halt_s} s");
+        });
+    }
 }

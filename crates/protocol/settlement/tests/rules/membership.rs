@@ -162,18 +162,6 @@ fn a_proposer_cannot_hand_over_to_members_that_stopped_signalling_seconds_ago() 
     }
 }
 
-// Expected to fail: HALT-23 in the README's known issues.
-#[test]
-#[should_panic(expected = "HALT-23")]
-fn a_readiness_signal_expires_during_a_halt() {
-    let mut harness = Harness::with_genesis(|genesis| genesis.parameters.proof_window = 1_000);
-    let successors = harness.approve_replacement();
-    let (signals, id) = (harness.sign_readiness(NodeGroup::Validators, &successors), harness.network.id());
-    let timestamp_ms = harness.settlement.get_next_interval_ms() + 60_000;
-    let mut builder = harness.settlement.begin_block(timestamp_ms, None, &id).unwrap();
-    assert!(builder.add_readiness(signals).is_err(), "HALT-23: a signal from before a halt of 60 s counts");
-}
-
 #[test]
 fn a_handover_needs_recent_signals_of_each_added_key_and_of_a_quorum() {
     for group in [NodeGroup::Validators, STORAGE] {
