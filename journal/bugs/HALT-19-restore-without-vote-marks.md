@@ -12,6 +12,13 @@ The tester's case passed. But the empty answer of a peer that had run `8b6a3d3`,
 **Rejected.** Resuming without `force-rejoin`: validators that are all restored from an older backup would then start a second history by themselves while the followers are down. Accepting 2f answers, as a forced
 copy does: two old journals and a stale survivor then drop blocks that a stopped validator holds. `an_old_journal_without_a_vote_mark_does_not_count_as_a_survivor` failed with that rule.
 
+**Why no recorded restart is as safe as `force-rejoin`.** A forced rejoin keeps every finalized block, because f+1 validators can show that their journals are current. Compare two restores of all validators without marks.
+In one the copies are current. In the other they are a minute old, and only a light client holds the later blocks. Every validator and every reachable node has the same files in both, so any procedure that resumes the first also resumes the second,
+and replaces a finalized block. A signed restart certificate would record who decided that, and prevent nothing.
+
+An enumeration of signers and lost journals agrees. With four validators, a certificate of any 2f+1 keys dropped a block that a correct validator still held in 6 of 55 cases, with no liar; with seven, in 180 of 2,871.
+Requiring f+1 intact journals removed those cases, but "intact" is what the missing mark would have shown.
+
 **Avoiding it.** `docs/operations.md` now says to copy the whole key directory of a stopped validator with its data. The log then resumes without a forced rejoin.
 
 **Test.** `replicas_with_current_journals_and_no_vote_marks_resume_when_forced` is expected to fail.
