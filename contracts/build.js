@@ -2,16 +2,16 @@
 import { existsSync, readdirSync, readFileSync, writeFileSync } from "node:fs";
 import solc from "solc";
 
-const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient"];
+const CONTRACT_NAMES = ["IGateway", "IReturnCallback", "ITokenSignatures", "IIssuer", "Shop", "Rewards", "ScriptRunner", "CrosschainToken", "LoggingRecipient", "OwnedAccount"];
 
-// Nodes show the deployed bytecode of these as the precompiles' code.
-const EMULATOR_NAMES = ["GatewayEmulator", "TokenEmulator"];
+// Nodes embed the deployed bytecode of these.
+const EMBEDDED_NAMES = ["GatewayEmulator", "TokenEmulator", "SignatureChecker"];
 
 // The benchmark's genesis holds the deployed bytecode of these.
 const BENCHMARK_DIRECTORY = "../bin/interlane-bench/contracts";
 const BENCHMARK_CONTRACT_NAMES = ["SwapToken", "SwapPool", "SwapRouter"];
 
-const paths = ["src", "emulators", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
+const paths = ["src", "emulators", "system", "examples", "test"].flatMap((directory) => readdirSync(directory).map((name) => `${directory}/${name}`));
 paths.push(...BENCHMARK_CONTRACT_NAMES.map((name) => `${BENCHMARK_DIRECTORY}/${name}.sol`));
 const input = {
   language: "Solidity",
@@ -40,7 +40,7 @@ for (const name of CONTRACT_NAMES) {
   const members = abi.map((member) => `    ${JSON.stringify(member)}`).join(",\n");
   writeArtifact(`artifacts/${name}.json`, `{\n  "abi": [\n${members}\n  ],\n  "bytecode": "0x${evm.bytecode.object}"\n}\n`);
 }
-for (const name of EMULATOR_NAMES) {
+for (const name of EMBEDDED_NAMES) {
   writeArtifact(`artifacts/${name}.hex`, `${contracts[name].evm.deployedBytecode.object}\n`);
 }
 for (const name of BENCHMARK_CONTRACT_NAMES) {

@@ -8,6 +8,8 @@ pub const EMULATORS_HEX: [&str; 2] =
 /// Likewise, as rules version 3 released them.
 pub const VERSION_3_EMULATORS_HEX: [&str; 2] =
     [include_str!("released/GatewayEmulatorV3.hex"), include_str!("released/TokenEmulatorV3.hex")];
+/// The deployed bytecode of `system/SignatureChecker.sol`.
+pub const SIGNATURE_CHECKER_HEX: &str = include_str!("artifacts/SignatureChecker.hex");
 
 /// The compiler's output for one contract.
 #[derive(Clone, Copy, Debug)]
@@ -26,6 +28,8 @@ impl Artifact {
     pub const CROSSCHAIN_TOKEN: Self = Self(include_str!("artifacts/CrosschainToken.json"));
     /// `test/LoggingRecipient.sol`.
     pub const LOGGING_RECIPIENT: Self = Self(include_str!("artifacts/LoggingRecipient.json"));
+    /// `test/OwnedAccount.sol`.
+    pub const OWNED_ACCOUNT: Self = Self(include_str!("artifacts/OwnedAccount.json"));
 
     /// Returns the artifact, which has the fields `abi` and `bytecode`.
     pub fn parse_json(self) -> serde_json::Value {
@@ -41,6 +45,8 @@ impl Artifact {
 
 alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IGateway.sol");
 alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IReturnCallback.sol");
+alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/ITokenSignatures.sol");
+alloy_sol_types::sol!(#![sol(extra_derives(Debug, PartialEq, Eq))] "src/IIssuer.sol");
 
 alloy_sol_types::sol!("emulators/IEmulatedGateway.sol");
 

@@ -21,6 +21,6 @@ git diff --exit-code --stat -- contracts/artifacts bin/interlane-bench/contracts
 npm --prefix "$tools" run check
 "$tools/node_modules/.bin/oxlint" --deny-warnings
 "$tools/node_modules/.bin/solhint" --disc --noPoster --max-warnings 0 --config contracts/.solhint.json \
-  'contracts/{src,emulators,examples,test,testing}/**/*.sol' 'bin/**/*.sol' "$tools/test/**/*.sol"
+  'contracts/{src,emulators,system,examples,test,testing}/**/*.sol' 'bin/**/*.sol' "$tools/test/**/*.sol"
 "$tools/.venv/bin/ruff" check --no-cache
 git ls-files -z '*.sh' .ci/run | xargs -0 shellcheck

@@ -1,132 +1,203 @@
 // SPDX-License-Identifier: MIT OR Apache-2.0
 pragma solidity ^0.8.27;
 
-import {GATEWAY} from "../src/IGateway.sol";
-import {Emulator} from "./Emulator.sol";
+import {ITokenSignatures} from "../src/ITokenSignatures.sol";
+import {ERC20Emulator} from "./ERC20Emulator.sol";
 
-/// @notice A registered token. A balance is in the slot of its holder's address. From `REGISTRY_SLOT` follow the total
-/// supply, the decimals, the gas of a new key, a length in words, and that many words of `abi.encode(name, symbol)`.
-contract TokenEmulator is Emulator {
-    uint256 private constant WRITE_GAS = 12_000;
-    /// Of a new slot in this EVM, and of what follows it.
-    uint256 private constant NEW_SLOT_GAS = 24_000;
-
-    event Transfer(address indexed from, address indexed to, uint256 value);
-    event Approval(address indexed owner, address indexed spender, uint256 value);
-
-    error ERC20InsufficientBalance(address sender, uint256 balance, uint256 needed);
-    error ERC20InsufficientAllowance(address spender, uint256 allowance, uint256 needed);
-    error ERC20InvalidSender(address sender);
-    error ERC20InvalidReceiver(address receiver);
-    error ERC20InvalidSpender(address spender);
-
-    function transfer(address to, uint256 value) external usesGas(computeWriteGas(balanceOf(to))) returns (bool) {
-        moveBalance(msg.sender, to, value);
-        return true;
+/// @notice A registered token, with its permits and authorizations. `NAME_HASH_SLOT` holds the hash of its name.
+contract TokenEmulator is ERC20Emulator, ITokenSignatures {
+    // solhint-disable gas-small-strings, gas-strict-inequalities, not-rely-on-time, func-name-mixedcase
+    struct Authorization {
+        address from;
+        address to;
+        uint256 value;
+        uint256 validAfter;
+        uint256 validBefore;
+        bytes32 nonce;
     }
 
-    function transferFrom(address from, address to, uint256 value)
+    bytes32 public constant PERMIT_TYPEHASH =
+        keccak256("Permit(address owner,address spender,uint256 value,uint256 nonce,uint256 deadline)");
+    bytes32 public constant TRANSFER_WITH_AUTHORIZATION_TYPEHASH = keccak256(
+        "TransferWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
+    );
+    bytes32 public constant RECEIVE_WITH_AUTHORIZATION_TYPEHASH = keccak256(
+        "ReceiveWithAuthorization(address from,address to,uint256 value,uint256 validAfter,uint256 validBefore,bytes32 nonce)"
+    );
+    bytes32 public constant CANCEL_AUTHORIZATION_TYPEHASH =
+        keccak256("CancelAuthorization(address authorizer,bytes32 nonce)");
+    bytes32 private constant DOMAIN_TYPEHASH =
+        keccak256("EIP712Domain(string name,string version,uint256 chainId,address verifyingContract)");
+    uint256 private constant NAME_HASH_SLOT = REGISTRY_SLOT + (1 << 32);
+    /// Half the order of secp256k1.
+    uint256 private constant MAX_S = 0x7fffffffffffffffffffffffffffffff5d576e7357a4501ddfe92f46681b20a0;
+    bytes4 private constant ERC1271_SELECTOR = 0x1626ba7e;
+    uint256 private constant SIGNATURE_GAS = 40_000;
+    /// What a node needs for a contract's signature beyond the contract's gas in this EVM: its checker, and its price of
+    /// one `ECRECOVER`.
+    uint256 private constant CONTRACT_SIGNATURE_GAS = 60_000;
+
+    function permit(address owner, address spender, uint256 value, uint256 deadline, uint8 v, bytes32 r, bytes32 s)
         external
-        usesGas(WRITE_GAS + computeWriteGas(balanceOf(to)))
-        returns (bool)
     {
-        uint256 allowed = allowance(from, msg.sender);
-        if (allowed < value) revert ERC20InsufficientAllowance(msg.sender, allowed, value);
-        if (allowed != type(uint256).max) writeSlot(deriveAllowanceSlot(from, msg.sender), allowed - value);
-        moveBalance(from, to, value);
-        return true;
+        permit(owner, spender, value, deadline, abi.encodePacked(r, s, v));
     }
 
-    function approve(address spender, uint256 value)
+    function transferWithAuthorization(
+        address from,
+        address to,
+        uint256 value,
+        uint256 validAfter,
+        uint256 validBefore,
+        bytes32 nonce,
+        uint8 v,
+        bytes32 r,
+        bytes32 s
+    ) external {
+        Authorization memory authorization = Authorization(from, to, value, validAfter, validBefore, nonce);
+        transferAuthorized(TRANSFER_WITH_AUTHORIZATION_TYPEHASH, authorization, abi.encodePacked(r, s, v));
+    }
+
+    function transferWithAuthorization(
+        address from,
+        address to,
+        uint256 value,
+        uint256 validAfter,
+        uint256 validBefore,
+        bytes32 nonce,
+        bytes calldata signature
+    ) external {
+        Authorization memory authorization = Authorization(from, to, value, validAfter, validBefore, nonce);
+        transferAuthorized(TRANSFER_WITH_AUTHORIZATION_TYPEHASH, authorization, signature);
+    }
+
+    function receiveWithAuthorization(
+        address from,
+        address to,
+        uint256 value,
+        uint256 validAfter,
+        uint256 validBefore,
+        bytes32 nonce,
+        uint8 v,
+        bytes32 r,
+        bytes32 s
+    ) external {
+        Authorization memory authorization = Authorization(from, to, value, validAfter, validBefore, nonce);
+        transferAuthorized(RECEIVE_WITH_AUTHORIZATION_TYPEHASH, authorization, abi.encodePacked(r, s, v));
+    }
+
+    function receiveWithAuthorization(
+        address from,
+        address to,
+        uint256 value,
+        uint256 validAfter,
+        uint256 validBefore,
+        bytes32 nonce,
+        bytes calldata signature
+    ) external {
+        Authorization memory authorization = Authorization(from, to, value, validAfter, validBefore, nonce);
+        transferAuthorized(RECEIVE_WITH_AUTHORIZATION_TYPEHASH, authorization, signature);
+    }
+
+    function cancelAuthorization(address authorizer, bytes32 nonce, uint8 v, bytes32 r, bytes32 s) external {
+        cancelAuthorization(authorizer, nonce, abi.encodePacked(r, s, v));
+    }
+
+    function eip712Domain()
         external
-        usesGas(computeWriteGas(allowance(msg.sender, spender)))
-        returns (bool)
+        view
+        returns (bytes1, string memory, string memory, uint256, address, bytes32, uint256[] memory)
     {
-        if (spender == address(0)) revert ERC20InvalidSpender(spender);
-        writeLastSlot(deriveAllowanceSlot(msg.sender, spender), value);
-        emit Approval(msg.sender, spender, value);
-        return true;
+        (string memory tokenName,) = readNames();
+        return (0x0f, tokenName, version(), block.chainid, address(this), 0, new uint256[](0));
     }
 
-    /// Takes the amount of a message off the chain. The precompile has no such function.
-    function debitMessage(address from, uint256 value) external {
-        if (msg.sender != address(GATEWAY)) revert ERC20InvalidSpender(msg.sender);
-        debitBalance(from, value);
-        writeSlot(REGISTRY_SLOT, totalSupply() - value);
-        emit Transfer(from, address(0), value);
+    function permit(address owner, address spender, uint256 value, uint256 deadline, bytes memory signature) public {
+        uint256 startGas = gasleft();
+        if (block.timestamp > deadline) revert ERC2612ExpiredSignature(deadline);
+        uint256 nonce = nonces(owner);
+        bytes32 structHash = keccak256(abi.encode(PERMIT_TYPEHASH, owner, spender, value, nonce, deadline));
+        uint256 operationGas = verifySignature(owner, structHash, signature);
+        operationGas += nonce == 0 ? readSlot(REGISTRY_SLOT + 2) : WRITE_GAS;
+        operationGas += computeWriteGas(allowance(owner, spender));
+        writeSlot(deriveSlot(abi.encodePacked(owner)), nonce + 1);
+        setAllowance(owner, spender, value);
+        burnGas(startGas, operationGas);
     }
 
-    /// Brings the amount of a message or a return onto the chain. The precompile has no such function.
-    function creditMessage(address to, uint256 value) external {
-        if (msg.sender != address(GATEWAY)) revert ERC20InvalidSpender(msg.sender);
-        writeSlot(uint160(to), balanceOf(to) + value);
-        writeSlot(REGISTRY_SLOT, totalSupply() + value);
-        emit Transfer(address(0), to, value);
+    function cancelAuthorization(address authorizer, bytes32 nonce, bytes memory signature) public {
+        uint256 startGas = gasleft();
+        bytes32 structHash = keccak256(abi.encode(CANCEL_AUTHORIZATION_TYPEHASH, authorizer, nonce));
+        uint256 operationGas = useNonce(authorizer, nonce, structHash, signature);
+        emit AuthorizationCanceled(authorizer, nonce);
+        burnGas(startGas, operationGas);
     }
 
-    function name() external view returns (string memory text) {
-        (text,) = readNames();
+    function nonces(address owner) public view returns (uint256) {
+        return readSlot(deriveSlot(abi.encodePacked(owner)));
     }
 
-    function symbol() external view returns (string memory text) {
-        (, text) = readNames();
+    function authorizationState(address authorizer, bytes32 nonce) public view returns (bool) {
+        return readSlot(deriveSlot(abi.encodePacked(authorizer, nonce))) != 0;
     }
 
-    function decimals() external view returns (uint8) {
-        return uint8(readSlot(REGISTRY_SLOT + 1));
+    function DOMAIN_SEPARATOR() public view returns (bytes32) {
+        bytes32 versionHash = keccak256(bytes(version()));
+        return keccak256(abi.encode(DOMAIN_TYPEHASH, readSlot(NAME_HASH_SLOT), versionHash, block.chainid, this));
     }
 
-    function totalSupply() public view returns (uint256) {
-        return readSlot(REGISTRY_SLOT);
+    function version() public pure returns (string memory) {
+        return "1";
     }
 
-    function balanceOf(address account) public view returns (uint256) {
-        return readSlot(uint160(account));
-    }
-
-    function allowance(address owner, address spender) public view returns (uint256) {
-        return readSlot(deriveAllowanceSlot(owner, spender));
-    }
-
-    function moveBalance(address from, address to, uint256 value) private {
-        if (from == address(0)) revert ERC20InvalidSender(from);
-        if (to == address(0) || to == address(GATEWAY) || isTokenAddress(to)) {
-            revert ERC20InvalidReceiver(to);
+    function transferAuthorized(bytes32 typeHash, Authorization memory message, bytes memory signature) private {
+        uint256 startGas = gasleft();
+        if (typeHash == RECEIVE_WITH_AUTHORIZATION_TYPEHASH && msg.sender != message.to) {
+            revert CallerIsNotPayee(msg.sender, message.to);
         }
-        debitBalance(from, value);
-        writeLastSlot(uint160(to), balanceOf(to) + value);
-        emit Transfer(from, to, value);
+        if (block.timestamp <= message.validAfter) revert AuthorizationNotYetValid(message.validAfter);
+        if (block.timestamp >= message.validBefore) revert AuthorizationExpired(message.validBefore);
+        uint256 operationGas =
+            useNonce(message.from, message.nonce, keccak256(abi.encode(typeHash, message)), signature);
+        operationGas += computeWriteGas(balanceOf(message.to));
+        emit AuthorizationUsed(message.from, message.nonce);
+        moveBalance(message.from, message.to, message.value);
+        burnGas(startGas, operationGas);
     }
 
-    function debitBalance(address from, uint256 value) private {
-        uint256 balance = balanceOf(from);
-        if (balance < value) revert ERC20InsufficientBalance(from, balance, value);
-        writeSlot(uint160(from), balance - value);
+    /// Returns the gas of this on a node.
+    function useNonce(address authorizer, bytes32 nonce, bytes32 structHash, bytes memory signature)
+        private
+        returns (uint256 operationGas)
+    {
+        if (authorizationState(authorizer, nonce)) revert AuthorizationAlreadyUsed(authorizer, nonce);
+        operationGas = verifySignature(authorizer, structHash, signature) + readSlot(REGISTRY_SLOT + 2);
+        writeSlot(deriveSlot(abi.encodePacked(authorizer, nonce)), 1);
     }
 
-    /// A transaction's own call has no gas for a new slot, which the precompile gives it for free. Nothing else in that
-    /// transaction reads the slot, so the replay of a real one omits the write instead of failing.
-    function writeLastSlot(uint256 slot, uint256 value) private {
-        // solhint-disable-next-line avoid-tx-origin
-        if (gasleft() > NEW_SLOT_GAS || msg.sender != tx.origin || readSlot(slot) != 0) writeSlot(slot, value);
-    }
-
-    /// Returns the gas of replacing `previous`. A transaction's own call pays nothing more for a new key.
-    function computeWriteGas(uint256 previous) private view returns (uint256) {
-        // solhint-disable-next-line avoid-tx-origin
-        return previous == 0 && msg.sender != tx.origin ? readSlot(REGISTRY_SLOT + 2) : WRITE_GAS;
-    }
-
-    function readNames() private view returns (string memory, string memory) {
-        uint256[] memory words = new uint256[](readSlot(REGISTRY_SLOT + 3));
-        for (uint256 index = 0; index < words.length; ++index) {
-            words[index] = readSlot(REGISTRY_SLOT + 4 + index);
+    /// Returns the gas of this on a node.
+    function verifySignature(address signer, bytes32 structHash, bytes memory signature)
+        private
+        view
+        returns (uint256)
+    {
+        bytes32 digest = keccak256(abi.encodePacked("\x19\x01", DOMAIN_SEPARATOR(), structHash));
+        if (signature.length == 65 && signer != address(0)) {
+            (bytes32 r, bytes32 s) = abi.decode(signature, (bytes32, bytes32));
+            if (uint256(s) <= MAX_S && ecrecover(digest, uint8(signature[64]), r, s) == signer) return SIGNATURE_GAS;
         }
-        return abi.decode(abi.encodePacked(words), (string, string));
+        if (signer.code.length == 0) revert InvalidSignature(signer);
+        uint256 startGas = gasleft();
+        (bool isSuccess, bytes memory output) =
+            signer.staticcall(abi.encodeWithSelector(ERC1271_SELECTOR, digest, signature));
+        if (!isSuccess || output.length < 32 || bytes32(output) != ERC1271_SELECTOR) revert InvalidSignature(signer);
+        // A node can have charged less, and the replay of its transaction must still succeed.
+        uint256 surcharge = gasleft() > 3 * CONTRACT_SIGNATURE_GAS ? CONTRACT_SIGNATURE_GAS : 0;
+        return SIGNATURE_GAS + startGas - gasleft() + surcharge;
     }
 
-    /// The same as the nodes' `derive_allowance_slot`.
-    function deriveAllowanceSlot(address owner, address spender) private pure returns (uint256) {
-        return (uint256(sha256(abi.encodePacked(uint8(5), owner, spender))) & ~uint256(0xff)) | 5 | (1 << 255);
+    /// The same as the nodes' `derive_permit_nonce_slot` and `derive_authorization_slot`.
+    function deriveSlot(bytes memory fields) private pure returns (uint256) {
+        return uint256(keccak256(fields)) | (1 << 255);
     }
 }

@@ -40,6 +40,7 @@ abstract contract InterlaneTest {
         storeRegistryWord(address(token), 1, decimals);
         storeRegistryWord(address(token), 2, 20_000);
         storeRegistryWord(address(token), 3, words.length);
+        storeRegistryWord(address(token), 1 << 32, uint256(keccak256(bytes(symbol))));
         for (uint256 index = 0; index < words.length; ++index) {
             storeRegistryWord(address(token), 4 + index, words[index]);
         }

@@ -6,7 +6,9 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, anyhow};
 use interlane_archive::Location;
-use interlane_audit::{AuditConfig, AuditError, AuditReport, AuditStart, AuditedHeight, Auditor, MessageCounts};
+use interlane_audit::{
+    AssetSupply, AuditConfig, AuditError, AuditReport, AuditStart, AuditedHeight, Auditor, MessageCounts,
+};
 use interlane_client::text::escape_text;
 use interlane_launcher::{HostDirectory, ProcessSettings, create_allocation_loader, logging, monitoring};
 use interlane_runtime::{ExitRequest, Runtime, RuntimeConfig};
@@ -189,5 +191,9 @@ fn print_report(report: &AuditReport) {
             asset.deposits,
             asset.withdrawals
         );
+        let AssetSupply { issued, minted, burned, .. } = *asset;
+        if minted > 0 || burned > 0 {
+            println!("    {} in total = {issued} issued + {minted} minted - {burned} burned", asset.compute_total());
+        }
     }
 }

@@ -101,6 +101,8 @@ fn main() -> ExitCode {
     let Err(error) = result else { return ExitCode::SUCCESS };
     let text = format!("error: {error:#}");
     text.split(|character| character == '\n' && !quotes_network).for_each(output::print_diagnostic);
-    let is_unresolved = error.is::<wallet::UnresolvedPayment>() || error.is::<wallet::UnfinishedPayouts>();
+    let is_unresolved = error.is::<wallet::UnresolvedPayment>()
+        || error.is::<wallet::UnfinishedPayouts>()
+        || error.is::<wallet::UnresolvedOrder>();
     if is_unresolved { UNRESOLVED_EXIT_CODE.into() } else { ExitCode::FAILURE }
 }

@@ -39,7 +39,10 @@ const chainSpec = struct({
   storageGroup: u16,
   batchers: defineList(u16),
 });
-const assetSpec = struct({ symbol: text, name: text, decimals: u8, address, issuer: address, issuedAmount: amount });
+const assetFields = struct({ symbol: text, name: text, decimals: u8, address, issuer: address, issuedAmount: amount });
+const issuerKeys = struct({ signers: defineList(address), threshold: u16 });
+// The last byte of the symbol's length flags the keys.
+const assetSpec = defineExtended(assetFields, 3, "issuerKeys", P.optional(P.bool, issuerKeys));
 const activation = struct({ version: u16, height: integer, limits: P.optional(P.bool, defineLimits(integer)) });
 const feeParameters = struct({
   minBaseFee: integer,

@@ -61,6 +61,18 @@ test("the quick start", async (context) => {
   assert.match(await (await createShell(context)).runPage("quick-start.md"), /2 sent, 2 executed/);
 });
 
+test("the examples of an issuer and of statements", async (context) => {
+  const { runCommand } = await createShell(context);
+  const commands = listCommands(readPage("assets.md"));
+  for (const command of commands) {
+    // A step that reads the previous one's result can reach an endpoint that lags, and then fails without an effect.
+    if (/issuer (mint|submit)|deposit/.test(command))
+      await waitUntil(command, () => runCommand(command).catch(() => ""));
+    else await runCommand(command);
+  }
+  assert.match(await runCommand(commands.at(-1)!), /EURX +1000 +in total/);
+});
+
 test("the references of the command line, the RPC and the explorer", async (context) => {
   const { cwd, basePort, startCommand, runPage } = await createShell(context);
   assert.match(await runPage("cli.md"), /Channel rollup-0 -> rollup-1/);

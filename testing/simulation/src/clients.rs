@@ -32,6 +32,7 @@ struct Payment {
     source: ChainId,
     destination: ChainId,
     recipient: Address,
+    asset: AssetIndex,
     amount: Amount,
     /// Whether the recipient must end up paid. Absent if that depends on a deadline, a new rollup or the rules.
     expects_credit: Option<bool>,
@@ -101,7 +102,8 @@ impl Clients {
         let deadline_ms = if rng.random_ratio(1, 3) { unix_time_ms + rng.random_range(50..1_500) } else { 0 };
         // The recipient has no code, so a call reverts.
         let is_call = destination != LEDGER && rng.random_ratio(1, 5);
-        let mut payment = Payment { source, destination, recipient, amount, expects_credit: Some(true) };
+        let mut payment =
+            Payment { source, destination, recipient, asset: AssetIndex::NATIVE, amount, expects_credit: Some(true) };
         if source == destination {
             self.sign_transaction(source, recipient, amount, Vec::new());
         } else {
@@ -140,6 +142,31 @@ impl Clients {
             self.sign_with_wallet(1, payment.source, GATEWAY_ADDRESS, call.amount.to(), call.abi_encode());
         }
         self.payments.push(payment);
+    }
+
+    /// Returns the wallet of [`Self::call_from_treasury`].
+    pub fn get_treasury(&self) -> Address {
+        self.wallets[0].address()
+    }
+
+    /// Signs a call on the ledger. Such calls execute in the order of their creation.
+    pub fn call_from_treasury(&mut self, to: Address, input: Vec<u8>) {
+        self.sign_call(0, LEDGER, Some(to), 0, input, 5 * GAS_LIMIT);
+    }
+
+    /// Deposits `amount` of the treasury's token `asset` to a new wallet.
+    pub fn deposit_tokens(&mut self, destination: ChainId, asset: AssetIndex, amount: Amount) {
+        let (recipient, token) = (Address::new(self.rng.random()), interlane_primitives::derive_asset_address(asset));
+        let fields = (destination.0, recipient, token, U256::from(amount), 0, 0, Default::default());
+        self.call_from_treasury(GATEWAY_ADDRESS, IGateway::sendCall::from(fields).abi_encode());
+        self.payments.push(Payment {
+            source: LEDGER,
+            destination,
+            recipient,
+            asset,
+            amount,
+            expects_credit: Some(true),
+        });
     }
 
     /// Sends `host` enough gas to fill one execution job.
@@ -201,9 +228,8 @@ impl Clients {
     /// Compares each recipient's final balance with what its sender asked for.
     pub fn check_balances(&self, replayer: &Replayer) -> anyhow::Result<()> {
         let mut credited_count = 0;
-        for &Payment { source, destination, recipient, amount, expects_credit } in &self.payments {
-            let actual =
-                replayer.get_state(destination).map_or(0, |state| state.get_balance(AssetIndex::NATIVE, recipient));
+        for &Payment { source, destination, recipient, asset, amount, expects_credit } in &self.payments {
+            let actual = replayer.get_state(destination).map_or(0, |state| state.get_balance(asset, recipient));
             let expected = if expects_credit.unwrap_or(actual > 0) { amount } else { 0 };
             ensure!(
                 actual == expected,

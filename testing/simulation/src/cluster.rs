@@ -84,6 +84,9 @@ impl Cluster {
         if schedule.scenario == Some(Scenario::CorruptCommittee) {
             crate::committee::extend_genesis(&mut genesis.registry, &mut allocation);
         }
+        if schedule.scenario == Some(Scenario::Issuer) {
+            genesis.registry.assets.push(crate::scenario::issuer::create_asset());
+        }
         for chain in &mut genesis.registry.chains {
             chain.genesis = allocation.compute_genesis()?;
         }

@@ -167,6 +167,11 @@ mod tests {
     }
 
     #[test]
+    fn only_valid_issuer_orders_execute_during_faults() {
+        run_seeds_concurrently((scenario::FIRST_ISSUER_SEED..).take(4));
+    }
+
+    #[test]
     fn validator_restored_from_a_backup_just_after_a_power_loss_votes_once() {
         assert_eq!(run_seed(1_031_215, &[]).err().map(|error| format!("{error:#}")), None);
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, ensure};
 use interlane_client::parse::{parse_address, parse_amount};
 use interlane_execution::{Allocation, abi::derive_asset_address};
 use interlane_primitives::{
-    Address, AssetIndex, AssetSpec, ChainId, ChainSpec, NodeId, Parameters, Registry, RegistryOperation,
+    Address, AssetIndex, AssetSpec, ChainId, ChainSpec, IssuerKeys, NodeId, Parameters, Registry, RegistryOperation,
     is_reserved_address,
 };
 
@@ -71,7 +71,7 @@ pub enum Operation {
         #[command(flatten)]
         verifiers: VerifierSet,
     },
-    /// Add an asset, and credit its whole supply to the issuer on the base ledger
+    /// Add an asset, with a fixed supply on the base ledger or with keys that mint and burn it there
     AddAsset {
         /// The asset's ERC-20 symbol
         #[arg(long, value_parser = parse_name)]
@@ -83,11 +83,18 @@ pub enum Operation {
         #[arg(long)]
         decimals: u8,
         /// Receives the supply
-        #[arg(long, value_name = "ADDRESS", value_parser = parse_account)]
-        issuer: Address,
-        /// The supply in whole units
-        #[arg(long)]
-        supply: String,
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_account, requires = "supply")]
+        #[arg(required_unless_present = "issuer_keys")]
+        issuer: Option<Address>,
+        /// The supply in whole units. With --issuer-keys, an optional first supply
+        #[arg(long, requires = "issuer")]
+        supply: Option<String>,
+        /// The accounts that sign the orders of `interlane issuer`
+        #[arg(long, value_name = "ADDRESS", value_parser = parse_account, num_args = 1.., value_delimiter = ',')]
+        issuer_keys: Vec<Address>,
+        /// How many of them must sign an order [default: a majority]
+        #[arg(long, value_name = "N", requires = "issuer_keys")]
+        issuer_threshold: Option<u16>,
     },
     /// Move nodes to other addresses
     MoveNode {
@@ -252,17 +259,23 @@ impl Operation {
                 };
                 operations.push(RegistryOperation::AddChain(spec));
             }
-            Self::AddAsset { symbol, name, decimals, issuer, supply } => {
+            Self::AddAsset { symbol, name, decimals, issuer, supply, issuer_keys, issuer_threshold } => {
                 let address = derive_asset_address(AssetIndex(registry.assets.len() as u16));
-                let issued_amount = parse_amount(&supply, decimals)?;
-                ensure!(issued_amount > 0, "--supply is 0, and an asset's supply can never grow");
+                let issued_amount = supply.map_or(Ok(0), |supply| parse_amount(&supply, decimals))?;
+                let issuer_keys =
+                    (!issuer_keys.is_empty()).then(|| IssuerKeys::new(issuer_keys, issuer_threshold)).transpose()?;
+                ensure!(
+                    issued_amount > 0 || issuer_keys.is_some(),
+                    "--supply is 0, and without --issuer-keys an asset's supply can never grow"
+                );
                 operations.push(RegistryOperation::AddAsset(AssetSpec {
                     symbol,
                     name,
                     decimals,
                     address,
-                    issuer,
+                    issuer: issuer.unwrap_or_default(),
                     issued_amount,
+                    issuer_keys,
                 }));
             }
             Self::MoveNode { nodes } => {

@@ -2,7 +2,9 @@
 
 mod abi;
 mod account;
+mod amount;
 mod format;
+mod issuer;
 mod overview;
 mod payment;
 mod payouts;
@@ -10,6 +12,7 @@ mod resume;
 mod send;
 mod standard;
 mod state;
+mod statement;
 mod status;
 mod trace;
 
@@ -19,6 +22,7 @@ use anyhow::Result;
 use interlane_client::{Client, ClientOptions, parse};
 
 pub use self::format::{format_quantity, get_chain_name};
+pub use self::issuer::UnresolvedOrder;
 pub use self::payment::UnresolvedPayment;
 pub use self::payouts::UnfinishedPayouts;
 use self::state::PersistentClient;
@@ -52,6 +56,10 @@ pub enum Command {
     Channels(overview::ChannelsArgs),
     /// Show each asset's supply, escrow, deposits and withdrawals
     Supply(overview::SupplyArgs),
+    /// Create or verify a proof of a wallet's funds, or of the supply, on all chains at one base height
+    Statement(statement::Args),
+    /// Draft, sign and submit an order that mints or burns an asset, or replaces its issuer keys
+    Issuer(issuer::Args),
 }
 
 pub async fn run(command: Command) -> Result<()> {
@@ -68,6 +76,8 @@ pub async fn run(command: Command) -> Result<()> {
         Command::Trace(args) => trace::show_trace(args).await,
         Command::Channels(args) => overview::show_channels(args).await,
         Command::Supply(args) => overview::show_supply(args).await,
+        Command::Statement(args) => statement::run(args).await,
+        Command::Issuer(args) => issuer::run(args).await,
     }
 }
 

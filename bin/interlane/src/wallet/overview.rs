@@ -161,6 +161,8 @@ pub async fn show_supply(args: SupplyArgs) -> Result<()> {
             "escrow": supply.escrow.to_string(),
             "deposits": supply.deposits.to_string(),
             "withdrawals": supply.withdrawals.to_string(),
+            "minted": supply.mints.minted.to_string(),
+            "burned": supply.mints.burned.to_string(),
             "chains": chains.collect::<Vec<_>>(),
         }));
     }

@@ -3,12 +3,13 @@
 use alloy_primitives::keccak256;
 use anyhow::{Context, Result, bail, ensure};
 use interlane_client::{Client, ClientError, Deadline, Rival, SendRequest, TransactionReceipt, Wallet, parse};
-use interlane_primitives::{Address, Amount, AssetIndex, AssetSpec, Hash};
+use interlane_primitives::{Address, Amount, AssetSpec, Hash};
 use serde_json::json;
 
 use super::CommonArgs;
 use super::abi::{AbiArgs, Decoder};
 use super::account::{AccountArgs, resolve_address};
+use super::amount::resolve_amount;
 use super::format::{format_quantity, format_table, format_time, get_chain_name};
 use super::payment::{FollowArgs, Payment};
 use super::resume::warn_of_payments;
@@ -123,10 +124,11 @@ async fn run_transfer(
     let (sender, deadline) = (wallet.address(), args.deadline.unwrap_or_default());
     let recipient = args.recipient.as_ref().map_or(Ok(sender), |text| resolve_address(text, network))?;
     let request = SendRequest { source, destination, recipient, deadline, ..request };
-    let (amount, asset) = match resolve_amount(&args, async |text| client.find_asset(text).await).await {
-        Ok(resolved) => resolved,
-        Err(error) => resolve_recorded_amount(&client, &args, sender, &request).await.ok_or(error)?,
-    };
+    let (amount, asset) =
+        match resolve_amount(&args.amount, args.asset.as_deref(), async |text| client.find_asset(text).await).await {
+            Ok(resolved) => resolved,
+            Err(error) => resolve_recorded_amount(&client, &args, sender, &request).await.ok_or(error)?,
+        };
     let request = SendRequest { asset: asset.address, ..request };
     let describe_payment = |amount: Option<Amount>| {
         let quantity = amount.map_or_else(|| format!("all {}", asset.symbol), |amount| format_quantity(amount, &asset));
@@ -280,7 +282,9 @@ async fn resolve_recorded_amount(
     let records = list_readable_records(&PaymentStore::open(client));
     for RecordedRequest { request_hash, asset, .. } in records.iter().map(|record| &record.request) {
         let assets = asset.as_ref().map_or(&client.network().genesis.registry.assets[..], std::slice::from_ref);
-        if let Ok((amount, asset)) = resolve_amount(args, async |text| Ok(parse::parse_asset(text, assets)?)).await
+        if let Ok((amount, asset)) =
+            resolve_amount(&args.amount, args.asset.as_deref(), async |text| Ok(parse::parse_asset(text, assets)?))
+                .await
             && hash_request(sender, &SendRequest { asset: asset.address, ..request.clone() }, amount) == *request_hash
         {
             return Some((amount, asset));
@@ -288,43 +292,4 @@ async fn resolve_recorded_amount(
     }
     warn_of_payments(&records);
     None
-}
-
-/// Returns `--amount` in the smallest unit, or `None` for `max`, and the asset that its unit or `--asset` names.
-async fn resolve_amount(
-    args: &TransferArgs,
-    find_asset: impl AsyncFn(&str) -> Result<(AssetIndex, AssetSpec), ClientError>,
-) -> Result<(Option<Amount>, AssetSpec)> {
-    let (text, asset_option) = (&*args.amount, args.asset.as_deref());
-    let (first_word, suffix) = text.trim().split_once(char::is_whitespace).unwrap_or((text.trim(), ""));
-    let is_max = ["max", "all"].contains(&&*first_word.to_lowercase());
-    let (number, unit) = if is_max {
-        (first_word, Some(suffix.trim()).filter(|unit| !unit.is_empty()))
-    } else {
-        parse::split_unit(text)
-    };
-    let native_decimals = unit.and_then(parse::get_native_unit_decimals);
-    let other_units = if is_max { Vec::new() } else { parse::list_other_units(text) };
-    for symbol in other_units.into_iter().chain(native_decimals.and(unit)) {
-        match find_asset(symbol).await {
-            Err(ClientError::Parse(parse::ParseError::Unknown { .. })) => {}
-            Err(error) => return Err(error.into()),
-            Ok(_) => anyhow::bail!(
-                "{symbol:?} in {text:?} is also the symbol of an asset; give a number and --asset ADDRESS"
-            ),
-        }
-    }
-    let native_address = Address::ZERO.to_string();
-    let unit_asset = if native_decimals.is_some() { Some(&*native_address) } else { unit };
-    let (index, asset) = find_asset(unit_asset.or(asset_option).unwrap_or(&native_address)).await?;
-    if let Some(option) = asset_option {
-        ensure!(find_asset(option).await?.0 == index, "the amount {text:?} is not in --asset {option}");
-    }
-    ensure!(
-        native_decimals.is_none() || asset.decimals == 18,
-        "the unit of {text:?} needs a native asset of 18 decimals, actual {}",
-        asset.decimals
-    );
-    let decimals = native_decimals.unwrap_or(asset.decimals);
-    Ok(((!is_max).then(|| parse::parse_amount(number, decimals)).transpose()?, asset))
 }

@@ -44,6 +44,7 @@ fn documented_limits_equal_the_constants() {
         MAX_ASSETS as u128,
         MAX_REGISTRY_BYTES as u128,
         MAX_SUPPLY,
+        MAX_ISSUER_KEYS as u128,
         MAX_NAME_BYTES as u128,
         MAX_FINALITY_DEPTH.into(),
     ];
@@ -94,6 +95,7 @@ fn documented_format_versions_equal_the_constants() {
         ("topology", "crates/launcher/src/topology/mod.rs", "TOPOLOGY_VERSION"),
         ("node configuration", "crates/launcher/src/config.rs", "CONFIG_VERSION"),
         ("payment record", "bin/interlane/src/wallet/state.rs", "RECORD_VERSION"),
+        ("record, statement", "crates/clients/client/src/statement/mod.rs", "FORMAT_VERSION"),
     ] {
         let source = read_page(&format!("../{path}"));
         let declaration = source.split_once(&format!("const {constant}: ")).expect(path).1;

@@ -7,6 +7,7 @@ mod missing_history;
 mod network_file;
 mod payments;
 mod retries;
+mod statements;
 mod status;
 mod support;
 mod wallet;

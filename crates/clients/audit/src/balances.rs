@@ -20,13 +20,17 @@ impl BalanceCheck {
     }
 
     pub fn record_issuance(&mut self, ledger: ChainId, asset: AssetIndex, amount: Amount) {
-        self.add_amount(ledger, asset, -amount.cast_signed());
+        self.add_amount(ledger, asset, amount.cast_signed().saturating_neg());
     }
 
     /// An entry of rules version 1 has no release: it changes the balance through its chain's totals, as the supply does.
     pub fn record_block(&mut self, effects: &BlockEffects) {
         let chain = effects.chain;
         effects.balance_changes.iter().for_each(|(&asset, &change)| self.add_amount(chain, asset, change));
+        // The ledger's balance on the base layer omits them.
+        for (&asset, mints) in &effects.mints {
+            self.record_issuance(chain, asset, mints.adjust_supply(0));
+        }
         for event in &effects.events {
             let (holder, sign, asset, amount, fee) = match event {
                 ChannelEvent::MessageQueued(message) => {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use interlane_execution::{ChainState, ExecutedBlock, Origin};
-use interlane_primitives::{AssetIndex, ChainId, Height, Message, QueueEntries, Return, ReturnReason};
+use interlane_primitives::{AssetIndex, ChainId, Height, Message, MintTotals, QueueEntries, Return, ReturnReason};
 
 /// One step in the life of a message.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -28,6 +28,8 @@ pub struct BlockEffects {
     pub events: Vec<ChannelEvent>,
     /// The net change of the balances in the state trie.
     pub balance_changes: BTreeMap<AssetIndex, i128>,
+    /// What the receipts log as minted and burned.
+    pub mints: BTreeMap<AssetIndex, MintTotals>,
 }
 
 impl BlockEffects {
@@ -65,6 +67,7 @@ impl BlockEffects {
             anchor_height: header.anchor.height,
             events,
             balance_changes,
+            mints: parent.sum_logged_mints(&executed.block.receipts),
         }
     }
 }

@@ -121,6 +121,12 @@ impl Start {
         let genesis_registry = light_client.get_genesis_state(&interlane_wire::base::ChainFilter::All).registry;
         let mut checker = PromiseChecker::new(network_id, &genesis_registry);
         checker.supply.issue_assets(&self.base.state.registry, self.chains[0].state.header().asset_count);
+        let registry = &self.base.state.registry;
+        for asset in (0..=u16::MAX).take(registry.assets.len()).map(AssetIndex) {
+            if registry.is_mintable(asset) {
+                checker.supply.record_mints(asset, self.chains[0].state.get_mint_totals(asset));
+            }
+        }
         checker.supply.start_at(&sums, &escrow);
         if !abandoned_chains.is_empty() {
             checker.supply.add_remainder_to_escrow();
@@ -208,7 +214,8 @@ impl Start {
             for (&asset, &actual) in
                 held[&spec.id].iter().filter(|(asset, _)| usize::from(asset.0) < registry.assets.len())
             {
-                let expected = self.origin.settlement().get_balance(index, asset);
+                let mints = self.chains[usize::from(index.0)].state.get_mint_totals(asset);
+                let expected = mints.adjust_supply(self.origin.settlement().get_balance(index, asset));
                 ensure_promise!(
                     actual == expected || (has_unknown_entries && actual < expected),
                     Supply,

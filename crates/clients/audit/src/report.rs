@@ -1,7 +1,7 @@
 //! The summary of an audit that found no violation.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{ChainId, Height};
+use interlane_primitives::{Amount, ChainId, Height};
 use serde::Serialize;
 use serde_with::{DisplayFromStr, serde_as};
 
@@ -57,7 +57,19 @@ pub struct AssetSupply {
     /// The sum of the balances in the ledger's state trie.
     #[serde_as(as = "DisplayFromStr")]
     pub ledger_balances: i128,
-    /// What was issued on all chains together.
+    /// What was issued on all chains together, apart from `minted`.
     #[serde_as(as = "DisplayFromStr")]
     pub issued: i128,
+    /// What the asset's issuer keys have ever minted. Like `burned`, it wraps at 2^128.
+    #[serde_as(as = "DisplayFromStr")]
+    pub minted: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    pub burned: Amount,
+}
+
+impl AssetSupply {
+    /// Returns how much of the asset exists: `issued + minted - burned`.
+    pub fn compute_total(&self) -> i128 {
+        self.issued.wrapping_add_unsigned(self.minted).wrapping_sub_unsigned(self.burned)
+    }
 }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, Height, Registry};
+use interlane_primitives::{Amount, AssetIndex, ChainId, ChainIndex, Height, MintTotals, Registry};
 
 use crate::error::ensure_promise;
 use crate::{AssetSupply, BlockEffects, ChannelEvent, Violation};
@@ -53,7 +53,7 @@ impl SupplyChecker {
             let supply = self.edit_supply(asset);
             (supply.ledger_balances, supply.escrow) = (get_sum(&scanned_sums[0]), get_sum(escrow));
             supply.rollup_balances = scanned_sums[1..].iter().map(get_sum).fold(0, i128::saturating_add);
-            supply.deposits = supply.issued - supply.ledger_balances;
+            supply.deposits = supply.compute_total().saturating_sub(supply.ledger_balances);
         }
     }
 
@@ -76,6 +76,12 @@ impl SupplyChecker {
         issued
     }
 
+    pub fn record_mints(&mut self, asset: AssetIndex, mints: MintTotals) {
+        let supply = self.edit_supply(asset);
+        supply.minted = supply.minted.wrapping_add(mints.minted);
+        supply.burned = supply.burned.wrapping_add(mints.burned);
+    }
+
     pub fn record_block(&mut self, effects: &BlockEffects) {
         let is_ledger = effects.chain == self.ledger;
         for (asset, change) in &effects.balance_changes {
@@ -83,6 +89,7 @@ impl SupplyChecker {
             let balances = if is_ledger { &mut supply.ledger_balances } else { &mut supply.rollup_balances };
             *balances = balances.saturating_add(*change);
         }
+        effects.mints.iter().for_each(|(&asset, &mints)| self.record_mints(asset, mints));
         for event in &effects.events {
             let (asset, amount_change, fee_change) = match event {
                 ChannelEvent::MessageQueued(message) => (message.asset, message.amount, message.get_fee()),
@@ -113,7 +120,8 @@ impl SupplyChecker {
 
     pub fn check_equations(&mut self, height: Height) -> Result<(), Violation> {
         for supply in std::mem::take(&mut self.changed_assets).iter().map(|asset| &self.assets[asset]) {
-            let &AssetSupply { rollup_balances, escrow, deposits, withdrawals, ledger_balances, issued, .. } = supply;
+            let &AssetSupply { rollup_balances, escrow, deposits, withdrawals, ledger_balances, .. } = supply;
+            let issued = supply.compute_total();
             let (symbol, net_deposits) = (&supply.symbol, deposits.wrapping_sub(withdrawals));
             ensure_promise!(
                 rollup_balances.checked_add(escrow) == Some(net_deposits),

@@ -55,6 +55,11 @@ pub enum ClientError {
         "nonce {nonce} is used, and the nodes have pruned the history that shows whether transaction {hash} used it"
     )]
     OutcomePruned { nonce: u64, hash: Hash },
+    #[error(
+        "the messages in flight exceed the {} MiB of a statement; try again once the backlog has cleared",
+        crate::statement::MAX_STATEMENT_BYTES >> 20
+    )]
+    StatementTooLarge,
     /// The callback of [`crate::Client::send_recorded_transaction`] failed.
     #[error("nothing was submitted: {0}")]
     NotRecorded(String),

@@ -44,6 +44,7 @@ mod routes;
 mod search;
 mod send;
 mod signing;
+pub mod statement;
 mod steps;
 pub mod text;
 mod transactions;

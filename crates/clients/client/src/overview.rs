@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use futures::{StreamExt, stream};
-use interlane_primitives::{Amount, AssetIndex, AssetTotals, ChainId, Registry};
+use interlane_primitives::{Amount, AssetIndex, AssetTotals, ChainId, MintTotals, Registry};
 use interlane_rpc_types::{AssetSupply, ChannelCounters, InterlaneApiClient};
 use jsonrpsee::http_client::HttpClient;
 use serde::Serialize;
@@ -57,6 +57,8 @@ pub struct SupplySummary {
     pub deposits: Amount,
     /// What the ledger received.
     pub withdrawals: Amount,
+    /// The orders of the asset's issuer keys.
+    pub mints: MintTotals,
 }
 
 impl Client {
@@ -102,13 +104,13 @@ impl Client {
             summary.escrow = summary.escrow.wrapping_sub(received).wrapping_sub(returned);
         }
         for (chain, supplies) in fetch_supplies().await? {
-            for AssetSupply { asset, issued, sent, received, returned, supply } in supplies {
+            for AssetSupply { asset, issued, minted, burned, sent, received, returned, supply } in supplies {
                 let summary = summaries.entry(asset).or_default();
                 summary.chains.insert(chain, supply);
                 summary.escrow = summary.escrow.wrapping_add(sent);
                 if chain == self.network().base.chain_id {
                     summary.deposits = summary.deposits.wrapping_add(sent).wrapping_sub(returned);
-                    summary.withdrawals = received;
+                    (summary.withdrawals, summary.mints) = (received, MintTotals { minted, burned });
                 } else {
                     summary.deposits = summary.deposits.wrapping_add(issued);
                     summary.rollups = summary.rollups.wrapping_add(supply);
@@ -200,14 +202,15 @@ impl Client {
 
     async fn fetch_supplies(&self, chain: ChainId) -> Result<Vec<AssetSupply>, ClientError> {
         let request = |rpc: HttpClient| async move {
-            let split_supply = |AssetSupply { asset, issued, sent, received, returned, .. }| {
-                (asset, [issued, sent, received, returned])
+            let split_supply = |AssetSupply { asset, issued, minted, burned, sent, received, returned, .. }| {
+                (asset, [issued, minted, burned, sent, received, returned])
             };
             Ok(rpc.get_supply().await?.into_iter().map(split_supply).collect())
         };
-        let join_supply = |(asset, [issued, sent, received, returned]): (_, [Amount; 4])| {
-            let supply = AssetTotals { asset, sent, received, returned }.compute_supply(issued);
-            AssetSupply { asset, issued, sent, received, returned, supply }
+        let join_supply = |(asset, [issued, minted, burned, sent, received, returned]): (_, [Amount; 6])| {
+            let own_supply = MintTotals { minted, burned }.adjust_supply(issued);
+            let supply = AssetTotals { asset, sent, received, returned }.compute_supply(own_supply);
+            AssetSupply { asset, issued, minted, burned, sent, received, returned, supply }
         };
         Ok(self.fetch_medians(chain, request).await?.into_iter().map(join_supply).collect())
     }

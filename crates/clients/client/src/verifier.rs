@@ -40,6 +40,8 @@ pub enum InvalidAnswer {
     Mismatch { field: &'static str, expected: String, actual: String },
     #[error("the proved returns do not decide the outcome of nonce {0}")]
     Inconclusive(u64),
+    #[error("a statement of the supply needs rules version 2, and the old escrow to have closed")]
+    OpenEscrow,
     #[error(
         "the proof is too old: its header has timestamp {actual_ms} ms, expected at least {minimum_ms} ms; \
          the node lags, the network has halted, or this machine's clock is fast"
@@ -84,6 +86,10 @@ impl Verifier {
     /// Returns the id of the network.
     pub fn network_id(&self) -> NetworkId {
         self.light_client.network_id()
+    }
+
+    pub(crate) fn get_genesis_asset_count(&self) -> u16 {
+        self.light_client.genesis_header().asset_count
     }
 
     /// Returns the timestamp of the newest finalized header that this verifier has seen.

@@ -192,7 +192,7 @@ impl LocalSpec {
             settings: self.settings.clone(),
             assets: (0..self.asset_count)
                 .map(create_asset)
-                .map(|AssetSpec { symbol, name, decimals, .. }| Asset { symbol, name, decimals })
+                .map(|AssetSpec { symbol, name, decimals, .. }| Asset { symbol, name, decimals, issuer_keys: None })
                 .collect(),
             ledger: create_chain(0),
             rollups: rollups.collect(),

@@ -14,7 +14,7 @@ use std::{
 pub use fees::{FeeSettings, PRODUCTION_MIN_BASE_FEE};
 pub use history::HistorySettings;
 use interlane_execution::abi::derive_asset_address;
-use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, NodeId, Parameters};
+use interlane_primitives::{Address, AssetIndex, AssetSpec, ChainId, IssuerKeys, NodeId, Parameters};
 use interlane_rpc_types::Role;
 pub use placement::{ChainPlacement, Placement};
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
@@ -120,6 +120,9 @@ pub struct Asset {
     pub symbol: String,
     pub name: String,
     pub decimals: u8,
+    /// They can mint and burn the asset on the ledger. Without them, its supply is that of the allocations.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer_keys: Option<IssuerKeys>,
 }
 
 /// A rollup, or the base ledger.
@@ -230,11 +233,12 @@ impl Topology {
 
     /// Returns the assets with their addresses, which follow from their order.
     pub fn list_assets(&self) -> Vec<AssetSpec> {
-        let create_spec = |(index, Asset { symbol, name, decimals })| AssetSpec {
+        let create_spec = |(index, Asset { symbol, name, decimals, issuer_keys })| AssetSpec {
             symbol,
             name,
             decimals,
             address: derive_asset_address(AssetIndex(index)),
+            issuer_keys,
             ..AssetSpec::default()
         };
         (0..=u16::MAX).zip(self.assets.clone()).map(create_spec).collect()

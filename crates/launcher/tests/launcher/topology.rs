@@ -47,6 +47,19 @@ fn a_production_genesis_has_a_minimum_base_fee_of_100_and_a_chain_can_override_i
 }
 
 #[test]
+fn an_asset_of_the_genesis_can_have_issuer_keys() {
+    let parse_asset = |signer: &str| {
+        let keys = format!("issuer_keys = {{ signers = ['{signer}'], threshold = 1 }}");
+        toml::from_str(&format!("symbol = 'USD'\nname = 'Dollar'\ndecimals = 6\n{keys}"))
+    };
+    let (mut topology, signer) = (read_example(), "0x5aAeb6053F3E94C9b9A09f33669435E7Ef1BeAed");
+    topology.assets[1] = parse_asset(signer).unwrap();
+    let registry = assemble(&topology, &derive_public_keys(&topology)).unwrap().genesis.registry;
+    assert_eq!(registry.assets[1].issuer_keys.as_ref().unwrap().signers, [signer.parse::<Address>().unwrap()]);
+    assert!(parse_asset(&signer.replace("Aed", "Aee")).unwrap_err().to_string().contains("checksum"));
+}
+
+#[test]
 fn wrong_or_unsafe_topology_is_refused_with_its_cause() {
     type Mutation = fn(&mut Topology);
     let cases: &[(Mutation, &str)] = &[

@@ -8,7 +8,9 @@ mod support;
 
 use alloy_consensus::TxEip1559;
 use alloy_primitives::{U256, hex};
+use alloy_sol_types::SolCall;
 use interlane_execution::AccountGroup;
+use interlane_execution::abi::ITokenSignatures;
 use interlane_execution::gas::MAX_TRANSACTION_GAS;
 use interlane_primitives::*;
 use rand::prelude::*;
@@ -57,6 +59,12 @@ fn create_call(name: &str, address: Address, input: Vec<u8>) -> Case {
     let call =
         create_case(name, &[&[PUSH0, PUSH0], &encode_number(input.len()), &[PUSH0, PUSH0], &target, &[GAS, CALL, POP]]);
     Case { input, reserved_gas: MAX_TRANSACTION_GAS * 2 / 3, ..call }
+}
+
+/// Returns a call of a token that fails after it has recovered a signer, and has asked `authorizer` if that has code.
+fn encode_cancellation(authorizer: Address) -> Vec<u8> {
+    let (r, s) = (Hash::with_last_byte(1), Hash::repeat_byte(0x2f));
+    ITokenSignatures::cancelAuthorization_0Call { authorizer, nonce: Hash::ZERO, v: 27, r, s }.abi_encode()
 }
 
 fn list_opcode_cases() -> Vec<Case> {
@@ -113,6 +121,8 @@ fn list_opcode_cases() -> Vec<Case> {
                 &[GAS, CALL, POP],
             ],
         ),
+        create_call("token signature", TOKEN, encode_cancellation(Address::repeat_byte(1))),
+        create_call("token signature 1271", TOKEN, encode_cancellation(LARGE_CONTRACT)),
         create_code(1),
         create_code(24_576),
         Case {

@@ -1,14 +1,17 @@
 //! The Solidity interfaces of the gateway and the assets. Those in `contracts/src` are generated from there.
 
-use alloy_primitives::{Address, Bytes, U256};
-use alloy_sol_types::{SolInterface, sol};
-pub use interlane_contracts::{IGateway, IReturnCallback};
+use alloy_primitives::{Address, Bytes, Signature, U256};
+use alloy_sol_types::{Eip712Domain, SolInterface, sol};
+pub use interlane_contracts::{IGateway, IIssuer, IReturnCallback, ITokenSignatures};
 pub use interlane_primitives::GATEWAY_ADDRESS;
 pub use interlane_primitives::derive_asset_address;
-use interlane_primitives::{AssetIndex, ChainId, Message, MessageId};
+use interlane_primitives::{AssetIndex, AssetSpec, ChainId, Hash, Message, MessageId};
 
 /// Gas limit of a `sendMessage` that has no `minGasLimit` attribute.
 pub const DEFAULT_MESSAGE_GAS: u64 = 500_000;
+
+/// The `version` of every token's EIP-712 domain.
+pub const TOKEN_DOMAIN_VERSION: &str = "1";
 
 /// Version 1 and chain type 0 (EVM) of an ERC-7930 address.
 const INTEROPERABLE_PREFIX: [u8; 4] = [0, 1, 0, 0];
@@ -53,11 +56,54 @@ sol! {
         error ERC20InvalidApprover(address approver);
         error ERC20InvalidSpender(address spender);
     }
+
+    interface IERC1271 {
+        function isValidSignature(bytes32 digest, bytes signature) external view returns (bytes4);
+    }
+
+    /// The signed message of EIP-2612.
+    struct Permit { address owner; address spender; uint256 value; uint256 nonce; uint256 deadline; }
+
+    /// The signed messages of EIP-3009.
+    struct TransferWithAuthorization {
+        address from; address to; uint256 value; uint256 validAfter; uint256 validBefore; bytes32 nonce;
+    }
+    struct ReceiveWithAuthorization {
+        address from; address to; uint256 value; uint256 validAfter; uint256 validBefore; bytes32 nonce;
+    }
+    struct CancelAuthorization { address authorizer; bytes32 nonce; }
+}
+
+/// Returns the EIP-712 domain of the token of `spec` on `chain`.
+pub fn create_token_domain(chain: ChainId, spec: &AssetSpec) -> Eip712Domain {
+    let (name, version) = (spec.name.clone().into(), TOKEN_DOMAIN_VERSION.into());
+    Eip712Domain::new(Some(name), Some(version), Some(U256::from(chain.0)), Some(spec.address), None)
+}
+
+/// Returns the account whose key has signed `digest`. `signature` is `r`, a low `s`, and a `v` of 27 or 28.
+pub fn recover_signer(digest: Hash, signature: &[u8]) -> Option<Address> {
+    let (&v, scalars) = signature.split_last().filter(|&(v, scalars)| scalars.len() == 64 && matches!(v, 27 | 28))?;
+    interlane_signatures::recover_signer(&Signature::from_bytes_and_parity(scalars, v == 28), digest)
 }
 
 /// Returns whether `address` is that of a token which is, or could later be, registered.
 pub(crate) fn is_asset_address(address: Address) -> bool {
-    !address.is_zero() && derive_asset_address(AssetIndex(u16::from_be_bytes([address[18], address[19]]))) == address
+    find_asset_index(address).is_some()
+}
+
+/// Returns whether a call of `to` with `input` may make a token check signatures, which can run a contract's code.
+pub(crate) fn is_signature_call(to: Option<Address>, input: &[u8]) -> bool {
+    let has_signatures = |&selector: &[u8; 4]| {
+        ITokenSignatures::ITokenSignaturesCalls::valid_selector(selector)
+            || IIssuer::IIssuerCalls::valid_selector(selector)
+    };
+    to.is_some_and(is_asset_address) && input.first_chunk().is_some_and(has_signatures)
+}
+
+/// Returns the index of the token that is, or could later be, registered at `address`.
+pub(crate) fn find_asset_index(address: Address) -> Option<AssetIndex> {
+    let asset = AssetIndex(u16::from_be_bytes([address[18], address[19]]));
+    (!address.is_zero() && derive_asset_address(asset) == address).then_some(asset)
 }
 
 /// Returns the event of the payment of `message`, which has `id` and the asset at the address `asset`.
@@ -110,6 +156,10 @@ pub fn describe_revert(data: &[u8]) -> Option<String> {
         };
         Some(format_error(format!("{error:?}"))? + advice)
     } else if let Ok(error) = IERC20::IERC20Errors::abi_decode(data) {
+        format_error(format!("{error:?}"))
+    } else if let Ok(error) = ITokenSignatures::ITokenSignaturesErrors::abi_decode(data) {
+        format_error(format!("{error:?}"))
+    } else if let Ok(error) = IIssuer::IIssuerErrors::abi_decode(data) {
         format_error(format!("{error:?}"))
     } else {
         match alloy_sol_types::GenericContractError::abi_decode(data).ok()? {

@@ -14,7 +14,7 @@ use revm::context::result::HaltReason;
 use revm::primitives::eip3860::MAX_INITCODE_SIZE;
 
 use crate::abi::IRecipient::receiveMessageCall;
-use crate::abi::{decode_interoperable_address, describe_revert};
+use crate::abi::{decode_interoperable_address, describe_revert, is_signature_call};
 use crate::evm::{CallOutcome, Overrides, is_presigned_call};
 use crate::ledger::validate_ledger_recipient;
 use crate::{AuthorizationList, ChainState, TransactionError};
@@ -104,6 +104,7 @@ impl CallRequest {
         self.overrides.is_some()
             || self.authorizations.is_some()
             || is_presigned_call(self.to, &self.input)
+            || is_signature_call(self.to, &self.input)
             || self.to.is_none_or(|to| state.may_have_code(to))
     }
 

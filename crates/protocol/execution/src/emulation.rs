@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use alloy_primitives::{U256, hex};
+use alloy_primitives::{U256, hex, keccak256};
 use alloy_sol_types::SolValue;
 use interlane_contracts::{EMULATORS_HEX, VERSION_3_EMULATORS_HEX};
 use interlane_primitives::{Address, AssetIndex, ChainId, Feature, GATEWAY_ADDRESS, Hash, Registry, RulesVersion};
@@ -17,6 +17,9 @@ use crate::registry_view::RegistryView;
 
 /// The first of the slots that are derived from the registry, which is 2^160.
 const REGISTRY_SLOT: U256 = U256::from_limbs([0, 0, 1 << 32, 0]);
+
+/// A token's slot at this offset from [`REGISTRY_SLOT`] holds the hash of its name.
+const NAME_HASH_OFFSET: u64 = 1 << 32;
 
 /// The gateway's slot at this plus a chain id, from 2^160 + 2^64, holds one more than that channel's next nonce.
 const NONCE_SLOT: U256 = U256::from_limbs([0, 1, 1 << 32, 0]);
@@ -51,6 +54,7 @@ impl ChainState {
         let offset = slot.checked_sub(REGISTRY_SLOT).and_then(|offset| u64::try_from(offset).ok());
         match (registry.find_token(address), offset) {
             _ if !registry.rules_version.has(Feature::PrecompileEmulation) => self.get_storage(address, slot),
+            (Some(asset), Some(NAME_HASH_OFFSET)) => keccak256(&registry.assets[usize::from(asset.0)].name),
             (Some(asset), Some(offset)) => self.read_token_metadata(registry, asset, offset),
             (Some(asset), None) if slot < REGISTRY_SLOT || slot.bit(255) => {
                 self.0.trie.get(&derive_token_key(asset, slot))
@@ -78,7 +82,7 @@ impl ChainState {
         let spec = &registry.assets[usize::from(asset.0)];
         let issued = registry.get_issued_amount(asset, self.header().asset_count);
         let names = (spec.name.clone(), spec.symbol.clone()).abi_encode_params();
-        let supply = self.get_totals(asset).compute_supply(issued);
+        let supply = self.get_totals(asset).compute_supply(self.get_mint_totals(asset).adjust_supply(issued));
         let numbers = [supply, spec.decimals.into(), registry.fees.new_key_gas.into(), names.len() as u128 / 32];
         let words = numbers.into_iter().map(|number| U256::from(number).into());
         words.chain(names.chunks(32).map(Hash::from_slice)).nth(offset as usize).unwrap_or_default()

@@ -258,6 +258,9 @@ impl<'a> BlockExecutor<'a> {
         let (mut changes, supply_changes) = machine.collect_changes()?;
         let gateway = machine.into_gateway_state();
         expected_supply_changes.record_flows(&gateway.flows);
+        for (asset, mints) in parent.sum_logged_mints(&receipts) {
+            expected_supply_changes.record_change(asset, mints.burned, mints.minted);
+        }
         supply_changes.check_against(&expected_supply_changes)?;
 
         let drain_time =

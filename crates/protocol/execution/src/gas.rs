@@ -30,6 +30,10 @@ pub const PRECOMPILE_CALL_GAS: u64 = 2_100;
 pub const PRECOMPILE_BYTE_GAS: u64 = 8;
 /// An asset's `transfer` or `approve`. A `transferFrom` costs twice this.
 pub const TOKEN_WRITE_GAS: u64 = 12_000;
+/// The recovery of one signer by a token. It is the price of `ECRECOVER`.
+pub const SIGNER_RECOVERY_GAS: u64 = 36_000;
+/// The hashes of an EIP-712 message and of its domain.
+pub const TYPED_HASH_GAS: u64 = 4_000;
 /// The source's own work for a send.
 pub const QUEUE_GAS: u64 = 12_000;
 /// The use of a reference, apart from its new key: three writes to existing slots, two deletions and a log.

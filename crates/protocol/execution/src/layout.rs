@@ -1,11 +1,13 @@
 //! Where accounts, balances and storage are in the state trie.
 
-use alloy_primitives::U256;
-use interlane_primitives::{Address, Amount, AssetIndex, AssetTotals, Hash};
+use alloy_primitives::{U256, keccak256};
+use interlane_primitives::{Address, Amount, AssetIndex, AssetTotals, Hash, MintTotals};
 use sha2::{Digest, Sha256};
 
 /// How many recent block hashes the state keeps for the `BLOCKHASH` instruction.
 pub(crate) const BLOCK_HASH_COUNT: u64 = 256;
+
+const TOP_BIT: U256 = U256::from_limbs([0, 0, 0, 1 << 63]);
 
 /// The kinds of trie entries. A key is `SHA-256(kind || fields)` with its last byte replaced by the kind, so that a
 /// snapshot's missing code is detected and an auditor can sum balances without knowing any address.
@@ -16,6 +18,7 @@ pub(crate) enum KeyKind {
     Storage = 3,
     /// The two bytes before the kind are the asset's big-endian index.
     TokenBalance = 4,
+    /// Any slot of a token but a balance.
     TokenAllowance = 5,
     BlockHash = 6,
     Totals = 7,
@@ -100,6 +103,48 @@ pub(crate) fn derive_allowance_slot(owner: Address, spender: Address) -> U256 {
     let mut slot = KeyKind::TokenAllowance.derive_key(owner.as_slice(), spender.as_slice());
     slot[0] |= 0x80;
     slot.into()
+}
+
+/// Returns the slot of the next permit's nonce. Like the following ones, it has the top bit of an allowance's slot.
+pub(crate) fn derive_permit_nonce_slot(owner: Address) -> U256 {
+    U256::from_be_bytes(keccak256(owner).0) | TOP_BIT
+}
+
+/// Returns the slot that is 1 once `authorizer` has used or canceled `nonce`.
+pub(crate) fn derive_authorization_slot(authorizer: Address, nonce: Hash) -> U256 {
+    U256::from_be_bytes(keccak256([authorizer.as_slice(), nonce.as_slice()].concat()).0) | TOP_BIT
+}
+
+/// The slots of a mintable token on the ledger.
+#[derive(Clone, Copy)]
+pub(crate) enum IssuerSlot {
+    /// The minted amount in the upper 128 bits, and the burned one in the lower.
+    Totals,
+    Nonce,
+    /// 0 while the registry's keys apply.
+    Threshold,
+    /// Zero from the index after the last.
+    Signer(usize),
+}
+
+impl From<IssuerSlot> for U256 {
+    fn from(slot: IssuerSlot) -> Self {
+        let offset = match slot {
+            IssuerSlot::Totals => 0,
+            IssuerSlot::Nonce => 1,
+            IssuerSlot::Threshold => 2,
+            IssuerSlot::Signer(index) => 3 + index,
+        };
+        TOP_BIT + U256::from(offset)
+    }
+}
+
+pub(crate) fn encode_mint_totals(totals: MintTotals) -> U256 {
+    U256::from(totals.minted) << 128 | U256::from(totals.burned)
+}
+
+pub(crate) fn decode_mint_totals(value: U256) -> MintTotals {
+    MintTotals { minted: (value >> 128_usize).to(), burned: value.wrapping_to() }
 }
 
 /// Returns the holder whose balance is in `slot` of an asset's account, unless that is the slot of an allowance.

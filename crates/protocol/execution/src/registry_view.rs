@@ -57,6 +57,8 @@ pub(crate) struct RegistryView {
     pub assets: Vec<AssetSpec>,
     /// How much of each asset comes into being on this chain.
     issued_amounts: Vec<Amount>,
+    /// On the ledger, what each mintable asset has on all chains before any mint.
+    pub initial_supplies: HashMap<AssetIndex, Amount>,
     /// Whether the network started under rules version 1.
     pub has_version_1_history: bool,
     is_ledger: bool,
@@ -80,6 +82,10 @@ impl RegistryView {
             chain_fees: chains.map(|spec| find_fee_parameters(fee_changes, Some(spec.id))).collect(),
             assets: assets.clone().map(|(_, spec)| spec.clone()).collect(),
             issued_amounts: assets.clone().map(|(asset, _)| registry.get_issued_amount(own_index, asset)).collect(),
+            initial_supplies: (assets.clone())
+                .filter(|(_, spec)| own_index == ChainIndex::LEDGER && spec.issuer_keys.is_some())
+                .map(|(asset, _)| (asset, registry.sum_issued_amounts(asset)))
+                .collect(),
             has_version_1_history: !registry.rules.get_version_at(0).has(Feature::ContractDeletion),
             is_ledger: own_index == ChainIndex::LEDGER,
             own_id,

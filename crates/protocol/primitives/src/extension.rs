@@ -56,6 +56,18 @@ impl<T: BorshSerialize + BorshDeserialize> FlagCarrier for Vec<T> {
     }
 }
 
+impl FlagCarrier for String {
+    fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
+        (self.len() as u32 | (u32::from(flag) << 31)).serialize(writer)?;
+        writer.write_all(self.as_bytes())
+    }
+
+    fn deserialize_with_flag(reader: &mut impl Read) -> Result<(Self, bool)> {
+        let (bytes, flag) = Vec::deserialize_with_flag(reader)?;
+        Ok((Self::from_utf8(bytes).map_err(|error| Error::new(ErrorKind::InvalidData, error))?, flag))
+    }
+}
+
 impl FlagCarrier for bool {
     fn serialize_with_flag(&self, flag: bool, writer: &mut impl Write) -> Result<()> {
         self.then_some(()).serialize_with_flag(flag, writer)

@@ -85,6 +85,10 @@ define_features! {
         PaymentLogs,
         /// A send can carry a reference, which its sender can use once.
         PaymentReferences,
+        /// The tokens have the permits of EIP-2612 and the authorizations of EIP-3009.
+        TokenSignatures,
+        /// An asset can have issuer keys, which mint and burn it on the ledger.
+        Issuers,
         /// Validators, storage nodes and governors can be replaced, and the registry names the holders of keys.
         Membership,
         /// A signed change of the registry can have an expiry.

@@ -12,6 +12,8 @@ pub const MAX_V1_ASSETS: usize = 1024;
 pub const MAX_REGISTRY_BYTES: usize = 48 << 20;
 /// Supply of one asset. It leaves sums of balances and fees far below the range of [`crate::Amount`].
 pub const MAX_SUPPLY: u128 = 1 << 120;
+/// Keys of one asset's issuer.
+pub const MAX_ISSUER_KEYS: usize = 32;
 /// Length of a chain's name, an asset's symbol or name, or a node's address.
 pub const MAX_NAME_BYTES: usize = 260;
 /// Blocks that must follow a block before it is finalized.

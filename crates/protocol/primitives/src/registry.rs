@@ -9,7 +9,7 @@ use serde_with::{DisplayFromStr, serde_as};
 use crate::extension::{implement_extended_borsh, is_default};
 use crate::{
     Address, Amount, AssetIndex, ChainId, ChainIndex, ChainSet, ConsensusParameters, FeeParameters, Hash, Hashable,
-    Height, HistoryPolicy, NodeGroup, NodeId, NodeSignature, RulesActivation, RulesSchedule,
+    Height, HistoryPolicy, IssuerKeys, NodeGroup, NodeId, NodeSignature, RulesActivation, RulesSchedule,
 };
 
 /// A chain's state at block 0.
@@ -48,7 +48,7 @@ pub struct ChainSpec {
 
 /// An asset, which has one ERC-20 address on every chain.
 #[serde_as]
-#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "camelCase", deny_unknown_fields)]
 pub struct AssetSpec {
     pub symbol: String,
@@ -63,6 +63,14 @@ pub struct AssetSpec {
     #[serde(default)]
     #[serde_as(as = "DisplayFromStr")]
     pub issued_amount: Amount,
+    /// The first keys that can mint and burn the asset. The ledger's state has any later ones. Absent if the supply is fixed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub issuer_keys: Option<IssuerKeys>,
+}
+
+implement_extended_borsh! {
+    AssetSpec { symbol, name, decimals, address, issuer, issued_amount }
+    extension: issuer_keys
 }
 
 /// Who takes part in a network. Chains and assets are only ever appended.
@@ -167,7 +175,17 @@ impl Registry {
         &self.sequencers[..self.sequencers.len().min(self.leader_count.into())]
     }
 
-    /// Returns how much of `asset` came into being on `chain`.
+    /// Returns whether `asset` exists and has issuer keys.
+    pub fn is_mintable(&self, asset: AssetIndex) -> bool {
+        self.assets.get(usize::from(asset.0)).is_some_and(|spec| spec.issuer_keys.is_some())
+    }
+
+    /// Returns the sum of [`Self::get_issued_amount`] over all chains.
+    pub fn sum_issued_amounts(&self, asset: AssetIndex) -> Amount {
+        self.iter_chains().map(|(chain, _)| self.get_issued_amount(chain, asset)).fold(0, Amount::saturating_add)
+    }
+
+    /// Returns how much of `asset` came into being on `chain`, apart from its issuer's mints.
     pub fn get_issued_amount(&self, chain: ChainIndex, asset: AssetIndex) -> Amount {
         let asset_index = usize::from(asset.0);
         let allocated = self.chains.get(usize::from(chain.0)).and_then(|spec| spec.genesis.supplies.get(asset_index));

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use interlane_primitives::{
-    Amount, AssetIndex, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable, Signed, codec,
+    Amount, AssetIndex, Attestation, ChainIndex, ChainRecord, Commitment, CommitmentReport, Hashable, Release, Signed,
+    codec, get_quorum,
 };
 
 use crate::builder::Phase;
@@ -58,7 +59,7 @@ impl BlockBuilder<'_> {
         self.add_operations(Phase::Commitments, byte_count, |builder| {
             attestations.iter().try_for_each(|attestation| attestation.verify(builder.verifier).map(drop))?;
             let effects = builder.compute_commitment_effects(&report)?;
-            builder.check_validity_evidence(effects.index, &report.commitment, attestations)?;
+            builder.check_validity_evidence(effects.index, &report, attestations)?;
 
             attestations.iter().for_each(|attestation| builder.record_attestation(attestation.clone()));
             let chain = builder.state.get_chain_mut(effects.index);
@@ -80,20 +81,30 @@ impl BlockBuilder<'_> {
         })
     }
 
-    /// The stand-in for a validity proof's verifier: `threshold` distinct verifiers attested to the commitment.
+    /// Returns how many verifiers must attest to a commitment of the chain at `index` that adds `releases`.
+    ///
+    /// No balance bounds what the ledger releases of a mintable asset, so that takes as many validators as a block does.
+    pub fn get_attestation_threshold(&self, index: ChainIndex, releases: &[Release]) -> usize {
+        let spec = self.state.get_spec(index);
+        let is_mintable = |release: &Release| self.state.registry.is_mintable(release.asset);
+        let needs_quorum = index == ChainIndex::LEDGER && releases.iter().any(is_mintable);
+        usize::from(spec.threshold).max(if needs_quorum { get_quorum(spec.verifiers.len()) } else { 0 })
+    }
+
+    /// The stand-in for a validity proof's verifier: enough distinct verifiers attested to the commitment.
     fn check_validity_evidence(
         &self,
         index: ChainIndex,
-        commitment: &Commitment,
+        report: &CommitmentReport,
         new_attestations: &[Arc<Signed<Attestation>>],
     ) -> Result<(), SettlementError> {
-        let (spec, hash) = (self.state.get_spec(index), commitment.compute_hash());
+        let (spec, hash) = (self.state.get_spec(index), report.commitment.compute_hash());
         let mut signers = self.attesters.get(&hash).cloned().unwrap_or_default();
         let covering =
             new_attestations.iter().filter(|attestation| attestation.value.commitment_hashes.contains(&hash));
         signers.extend(covering.map(|attestation| attestation.signature.signer));
         let actual = spec.verifiers.iter().filter(|verifier| signers.contains(verifier)).count();
-        let expected = usize::from(spec.threshold);
+        let expected = self.get_attestation_threshold(index, report.releases());
         if actual < expected {
             return Err(SettlementError::TooFewAttestations { chain: spec.id, expected, actual });
         }

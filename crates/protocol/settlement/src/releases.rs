@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use interlane_primitives::limits::MAX_REPORT_RELEASES;
+use interlane_primitives::limits::{MAX_REPORT_RELEASES, MAX_SUPPLY};
 use interlane_primitives::{
     Amount, AssetIndex, AssetTotals, ChainIndex, CommitmentReport, Feature, Hashable, Release, hash_flows,
 };
@@ -39,6 +39,8 @@ impl BlockState {
 
 impl Settlement {
     /// Returns the most of `asset` that the chain at `index` can release: its supply, and what is released to it.
+    ///
+    /// Settlement sees no mints or burns, so the ledger's balance omits them, and can wrap below zero.
     pub fn get_balance(&self, index: ChainIndex, asset: AssetIndex) -> Amount {
         self.state().compute_balance(index, &self.state().get_chain(index).totals, asset).cast_unsigned()
     }
@@ -111,7 +113,10 @@ impl BlockBuilder<'_> {
             *debit = debit.saturating_add(amount);
         }
         for (asset, debit) in debits {
-            let balance = self.state.compute_balance(index, totals, asset);
+            // Settlement sees no mints. Instead, `get_attestation_threshold` asks for a quorum of the validators.
+            let can_mint = index == ChainIndex::LEDGER && self.state.registry.is_mintable(asset);
+            let mint_limit = if can_mint { MAX_SUPPLY.cast_signed() } else { 0 };
+            let balance = self.state.compute_balance(index, totals, asset) + mint_limit;
             if Amount::try_from(balance).ok().is_none_or(|balance| debit > balance) {
                 return Err(SettlementError::Overdraft { chain: self.state.get_spec(index).id, asset, balance, debit });
             }

@@ -67,8 +67,11 @@ pub fn list_risks(registry: &Registry) -> Vec<String> {
     add_member_risks(registry, &mut risks);
     let fee_accounts = registry.chains.iter().map(|chain| (chain.fee_account, "fee account", &chain.name));
     let issuers = registry.assets.iter().map(|asset| (asset.issuer, "issuer", &asset.symbol));
+    let issuer_keys = registry.assets.iter().flat_map(|asset| {
+        asset.issuer_keys.iter().flat_map(|keys| &keys.signers).map(|&signer| (signer, "issuer key", &asset.symbol))
+    });
     for (address, purpose, name) in
-        fee_accounts.chain(issuers).filter(|(address, ..)| PUBLIC_ACCOUNTS.contains(address))
+        fee_accounts.chain(issuers).chain(issuer_keys).filter(|(address, ..)| PUBLIC_ACCOUNTS.contains(address))
     {
         risks.push(format!("the {purpose} of {name} is {address}, whose private key is public"));
     }

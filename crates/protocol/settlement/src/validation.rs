@@ -256,7 +256,8 @@ fn validate_chain(registry: &Registry, index: ChainIndex, chain: &ChainSpec) -> 
 }
 
 fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
-    let limit = if registry.rules.get_current_version().has(Feature::ManyAssets) { MAX_ASSETS } else { MAX_V1_ASSETS };
+    let version = registry.rules.get_current_version();
+    let limit = if version.has(Feature::ManyAssets) { MAX_ASSETS } else { MAX_V1_ASSETS };
     validate_count("the number of assets", registry.assets.len(), limit)?;
     validate_unique("asset addresses", registry.assets.iter().map(|asset| asset.address))?;
     for (index, asset) in (0..=u16::MAX).map(AssetIndex).zip(&registry.assets) {
@@ -265,9 +266,16 @@ fn validate_assets(registry: &Registry) -> Result<(), ConfigurationError> {
         require!(asset.name.len() <= MAX_NAME_BYTES, "the name of asset {symbol} exceeds {MAX_NAME_BYTES} bytes");
         let expected = derive_asset_address(index);
         require!(address == expected, "wrong address of asset {symbol}: expected {expected}, actual {address}");
-        let issued = registry.iter_chains().map(|(chain, _)| registry.get_issued_amount(chain, index));
-        let supply = issued.fold(0, u128::saturating_add);
+        let supply = registry.sum_issued_amounts(index);
         require!(supply <= MAX_SUPPLY, "supply {supply} of asset {symbol} exceeds the limit of {MAX_SUPPLY}");
+        if let Some(keys) = &asset.issuer_keys {
+            require!(
+                version.has(Feature::Issuers),
+                "the issuer keys of asset {symbol} need rules version 4, but the network has version {version}"
+            );
+            require!(index != AssetIndex::NATIVE, "the native asset {symbol} cannot have issuer keys");
+            keys.validate().map_err(|error| ConfigurationError(format!("asset {symbol}: {error}")))?;
+        }
     }
     Ok(())
 }

@@ -244,6 +244,18 @@ impl ChainHandle {
         self.services.proofs.fetch_record(height).await
     }
 
+    /// Waits until base block `height` is finalized, and returns the chain's record and committed state there.
+    ///
+    /// A node keeps no older trie, so it refuses once a later record is finalized.
+    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), Refusal> {
+        self.services.proofs.wait_for_state_at(height).await
+    }
+
+    /// Returns the proof of the finalized base block `height` and its registry, from a validator.
+    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), Refusal> {
+        self.services.proofs.fetch_registry_at(height).await
+    }
+
     /// Sends a delivery for this chain to the first batcher that takes it. For the ledger it is forced.
     pub async fn submit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
         deliveries::submit_delivery(&self.node.context, self.tracker(), delivery).await

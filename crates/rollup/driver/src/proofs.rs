@@ -164,6 +164,41 @@ impl ProofService {
         self.node.base_client.fetch(&request, verify).await.map_err(|error| Refusal::Unavailable(error.to_string()))
     }
 
+    /// See [`crate::ChainHandle::wait_for_state_at`].
+    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), Refusal> {
+        self.chain.check_ready()?;
+        let mut candidate = None;
+        loop {
+            // The record is known a finality wait before it is replaced, so each call sees it several times.
+            let finalized_height = self.node.base.get_finalized().header.height;
+            {
+                let progress = self.chain.read_progress();
+                let Some(record) = progress.find_record(height).filter(|record| record.header.height <= height) else {
+                    let message = format!("chain {} no longer has its state at height {height}", self.chain.id());
+                    return candidate.ok_or(Refusal::Pruned(message));
+                };
+                let record = record.chain.record;
+                candidate = progress.find_committed_state(&record.commitment).map(|state| (record, state.clone()));
+            }
+            if let Some(state) = candidate.take_if(|_| finalized_height >= height) {
+                return Ok(state);
+            }
+            let block_count = height.saturating_sub(finalized_height).clamp(1, u16::MAX.into()) as u32;
+            self.node.runtime.sleep(self.node.parameters.block_time() * block_count / 4).await;
+        }
+    }
+
+    /// See [`crate::ChainHandle::fetch_registry_at`].
+    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), Refusal> {
+        let (light_client, chains) = (self.node.base_client.light_client(), ChainFilter::Only(Default::default()));
+        let verify = |checkpoint: Checkpoint| {
+            let finality = checkpoint.finality.clone();
+            Ok((finality, light_client.verify_checkpoint(checkpoint, Some(height), &chains)?.registry))
+        };
+        let request = light_client.create_checkpoint_request(Some(height), &chains);
+        self.node.base_client.fetch(&request, verify).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+    }
+
     /// Returns whether a proof against `header` leaves a relayer nearly all of the proof window.
     fn is_recent(&self, header: BlockRef) -> bool {
         let parameters = self.node.parameters.get_effective(&self.node.base.get_finalized().header);

@@ -47,6 +47,7 @@ fn get_max_count(method: &str) -> usize {
         | "interlane_getOutcomeProof"
         | "interlane_getBalanceProof"
         | "interlane_getBalancesProof"
+        | "interlane_getStateProofs"
         | "interlane_simulateRoute" => 2,
         "eth_feeHistory" | "eth_getStorageAt" | "eth_createAccessList" | "debug_traceCall" => 3,
         "eth_call" | "eth_estimateGas" | "interlane_getDeliveryProof" => 4,

@@ -1,14 +1,15 @@
 //! The methods of the `interlane_` namespace. Each concerns the chain of the URL that it is sent to.
 
 use alloy_primitives::Bytes;
-use interlane_primitives::{Address, ChainId, Handover, Hash, MessageId, QueueKind};
+use interlane_primitives::{Address, ChainId, Handover, Hash, Height, MessageId, QueueKind};
 use jsonrpsee::core::{RpcResult, SubscriptionResult};
 use jsonrpsee::proc_macros::rpc;
 
 use crate::{
     AssetSupply, BalanceProof, BalancesProof, BlockOutcomes, ChainProof, ChannelCounters, ChannelProof, DeliveryProof,
     Encoded, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof, PageRequest,
-    PaymentOutcome, RegistryProof, SendResult, SubmittedDelivery, TransactionProof, TransactionStatus,
+    PaymentOutcome, QueueSuffix, RegistryProof, SendResult, StateProofs, SubmittedDelivery, SuffixProof,
+    TransactionProof, TransactionStatus,
 };
 
 #[rpc(client, server, namespace = "interlane")]
@@ -64,6 +65,18 @@ pub trait InterlaneApi {
     /// Proves the newest finalized registry, which includes chains and assets added after the genesis.
     #[method(name = "getRegistryProof")]
     async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>>;
+
+    /// Like `getRegistryProof`, for the finalized base block `height`.
+    #[method(name = "getRegistryProofAt")]
+    async fn get_registry_proof_at(&self, height: Height) -> RpcResult<Encoded<RegistryProof>>;
+
+    /// Waits until base block `height` is finalized, and proves the trie's `keys` there. Returns null after 3 s.
+    #[method(name = "getStateProofs")]
+    async fn get_state_proofs(&self, height: Height, keys: Vec<Hash>) -> RpcResult<Option<Encoded<StateProofs>>>;
+
+    /// Proves the first of `suffixes` of this chain's queues, up to about 1 MiB. Only the last result can be incomplete.
+    #[method(name = "getSuffixProofs")]
+    async fn get_suffix_proofs(&self, suffixes: Vec<QueueSuffix>) -> RpcResult<Encoded<Vec<SuffixProof>>>;
 
     /// Returns up to 64 handovers between validator sets, from the one that starts validator epoch `first_epoch`.
     #[method(name = "getHandovers")]

@@ -1,7 +1,11 @@
 //! Answers that a light client checks from the genesis alone. They travel as [`crate::Encoded`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use interlane_primitives::{Bytes, ChainRecord, ChannelRecord, Delivery, FinalityProof, Inclusion, Registry};
+use interlane_primitives::{
+    Bytes, ChainId, ChainIndex, ChainRecord, ChannelRecord, Delivery, FinalityProof, Hash, Inclusion, QueueEntries,
+    QueueKind, Registry,
+};
+use serde::{Deserialize, Serialize};
 
 /// A chain's record, and so its latest commitment, under a finalized header.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,3 +86,35 @@ pub struct TransactionProof {
     /// The encoded receipt proof of the `execution` crate.
     pub receipt_proof: Bytes,
 }
+
+/// A chain's committed state at one base height. The records of all chains together give that header's `chains_root`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct StateProofs {
+    pub record: ChainRecord,
+    /// The encoded header of the committed block.
+    pub block_header: Bytes,
+    /// All of them, by the peer's increasing index.
+    pub channels: Vec<(ChainIndex, ChannelRecord)>,
+    /// One for each requested key, like [`BalanceProof::state_proof`].
+    pub state_proofs: Vec<Bytes>,
+}
+
+/// The last entries of a queue when it had `end` of them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct QueueSuffix {
+    pub consumer: ChainId,
+    pub kind: QueueKind,
+    pub start: u64,
+    pub end: u64,
+}
+
+/// The first entries of a [`QueueSuffix`], under the queue's root at its `end`.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct SuffixProof {
+    pub entries: QueueEntries,
+    pub range_proof: Vec<Hash>,
+}
+
+/// Trie keys, or suffixes of queues, in one request.
+pub const MAX_PROVED_ITEMS: usize = 1024;

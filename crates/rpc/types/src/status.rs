@@ -61,16 +61,23 @@ pub struct ChannelCounters {
 #[serde(rename_all = "camelCase")]
 pub struct AssetSupply {
     pub asset: AssetIndex,
-    /// What came into being on this chain.
+    /// What came into being on this chain, apart from `minted`.
     #[serde_as(as = "DisplayFromStr")]
     pub issued: Amount,
+    /// By the asset's issuer keys, on the ledger. Like `burned`, it is omitted while it is 0.
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default, skip_serializing_if = "interlane_primitives::extension::is_default")]
+    pub minted: Amount,
+    #[serde_as(as = "DisplayFromStr")]
+    #[serde(default, skip_serializing_if = "interlane_primitives::extension::is_default")]
+    pub burned: Amount,
     #[serde_as(as = "DisplayFromStr")]
     pub sent: Amount,
     #[serde_as(as = "DisplayFromStr")]
     pub received: Amount,
     #[serde_as(as = "DisplayFromStr")]
     pub returned: Amount,
-    /// `issued + received + returned - sent`.
+    /// `issued + minted - burned + received + returned - sent`.
     #[serde_as(as = "DisplayFromStr")]
     pub supply: Amount,
 }

@@ -3,6 +3,7 @@
 mod corruption;
 mod disks;
 mod floor;
+pub mod issuer;
 mod membership;
 mod network;
 mod time;
@@ -22,8 +23,10 @@ pub const FIRST_SCENARIO_SEED: u64 = 10_000_000;
 pub const FIRST_COMMITTEE_SEED: u64 = 20_000_000;
 /// The seeds from this one replace validators.
 pub const FIRST_MEMBERSHIP_SEED: u64 = 30_000_000;
-/// Every seed from this one rebuilds all nodes below a floor. Any 120 consecutive ones have every order of rebuilds.
+/// The seeds from this one rebuild all nodes below a floor. Any 120 consecutive ones have every order of rebuilds.
 pub const FIRST_FLOOR_SEED: u64 = 40_000_000;
+/// The seeds from this one mint, deposit and burn an asset.
+pub const FIRST_ISSUER_SEED: u64 = 50_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Scenario {
@@ -39,6 +42,7 @@ pub enum Scenario {
     Membership,
     /// It has the index of an order of rebuilds.
     Floor(usize),
+    Issuer,
 }
 
 /// Consecutive seeds take these in turn. Each must raise its coverage count, or the run fails.
@@ -55,6 +59,9 @@ pub const SCENARIOS: [(Scenario, &str); 8] = [
 
 impl Scenario {
     pub fn select(seed: u64) -> Option<Self> {
+        if seed >= FIRST_ISSUER_SEED {
+            return Some(Self::Issuer);
+        }
         if let Some(index) = seed.checked_sub(FIRST_FLOOR_SEED) {
             return Some(Self::Floor(index as usize));
         }
@@ -107,12 +114,14 @@ impl Driver<'_> {
             Scenario::CorruptCommittee => self.run_corrupt_committee(rng).await,
             Scenario::Membership => self.replace_validators(rng).await,
             Scenario::Floor(order_index) => self.rebuild_below_floor(rng, order_index).await,
+            Scenario::Issuer => self.execute_orders(rng).await,
         };
         result.with_context(|| format!("{scenario:?}"))?;
         let mut effects = SCENARIOS.iter().chain(&[
             (Scenario::CorruptCommittee, "forged_returns_paid"),
             (Scenario::Membership, "validator_handovers"),
             (Scenario::Floor(0), "inputs_pinned_below_the_floor"),
+            (Scenario::Issuer, "issuer_orders_executed"),
         ]);
         let (_, name) = effects
             .find(|(listed, _)| discriminant(listed) == discriminant(&scenario))

@@ -210,7 +210,7 @@ impl ChainCandidates {
             let mut reports = Vec::from_iter(reports);
             reports.sort_by_key(|report| (self.signers[&report.get_signer()].failure_count, selection.is_new(report)));
             loop {
-                match selection.add_commitment(index, &reports, threshold) {
+                match selection.add_commitment(index, &reports) {
                     Ok(is_added) => return is_added.then_some(attested_at),
                     Err(signer) => {
                         reports.retain(|report| report.get_signer() != signer);
@@ -231,23 +231,20 @@ impl Selection<'_, '_> {
         !self.included.contains(&Arc::as_ptr(&report.attestation))
     }
 
-    /// Tries the first `threshold` attestations of `reports`, with the first report that has the missing releases.
+    /// Tries as many attestations of `reports` as settlement needs, with the first report that has the missing releases.
     /// Returns whether the commitment was added, or else the signer whose signature or report is invalid.
-    fn add_commitment(
-        &mut self,
-        index: ChainIndex,
-        reports: &[&SignedReport],
-        threshold: usize,
-    ) -> Result<bool, NodeId> {
+    fn add_commitment(&mut self, index: ChainIndex, reports: &[&SignedReport]) -> Result<bool, NodeId> {
         let committed_count = self.builder.get_release_count(index);
         let source =
-            reports.iter().find_map(|source| Some((source, source.report.get_releases_from(committed_count)?.len())));
-        let Some(((source, release_count), quorum)) = source.zip(reports.get(..threshold)) else { return Ok(false) };
+            reports.iter().find_map(|source| Some((source, source.report.get_releases_from(committed_count)?)));
+        let Some((source, releases)) = source else { return Ok(false) };
+        let threshold = self.builder.get_attestation_threshold(index, releases);
+        let Some(quorum) = reports.get(..threshold) else { return Ok(false) };
         let attestations =
             Vec::from_iter(quorum.iter().filter(|report| self.is_new(report)).map(|report| report.attestation.clone()));
         let attestation_work: usize =
             attestations.iter().map(|attestation| compute_attestation_work(attestation)).sum();
-        if !self.budget.charge_work(compute_report_work(&source.report, release_count) + attestation_work) {
+        if !self.budget.charge_work(compute_report_work(&source.report, releases.len()) + attestation_work) {
             return Ok(false);
         }
         let report = source.report.trim_releases(committed_count).ok_or(source.get_signer())?;

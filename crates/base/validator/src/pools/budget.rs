@@ -1,7 +1,9 @@
 //! Bounds the work that one proposal takes to build and to verify.
 
 use interlane_primitives::limits::MAX_SLOT_BYTES;
-use interlane_primitives::{Attestation, Body, CommitmentReport, NodeSignature, Parameters, Registry, Signed, Slot};
+use interlane_primitives::{
+    Attestation, Body, CommitmentReport, NodeSignature, Parameters, Registry, Signed, Slot, get_quorum,
+};
 use interlane_wire::base::MAX_ATTESTED_COMMITMENTS;
 
 use crate::Config;
@@ -58,6 +60,8 @@ impl WorkBudget {
     /// Returns `false` if no correct proposer with this budget can have built `body`. It checks no signature.
     pub fn covers_body(&self, body: &Body, registry: &Registry) -> bool {
         let max_threshold = registry.chains.iter().map(|spec| usize::from(spec.threshold)).max().unwrap_or(0);
+        // The ledger's releases of a mintable asset need a quorum.
+        let max_threshold = max_threshold.max(get_quorum(registry.validators().len()));
         let slot_work: usize = body.slots.iter().map(|slot| compute_slot_work(slot)).sum();
         let attestation_work: usize = body.attestations.iter().map(|value| compute_attestation_work(value)).sum();
         let report_works = body.commitments.iter().map(|report| compute_report_work(report, report.releases().len()));

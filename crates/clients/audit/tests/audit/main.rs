@@ -141,6 +141,25 @@ fn reports_p5_violations() {
 }
 
 #[test]
+fn counts_mints_and_burns_and_reports_a_balance_that_they_do_not_explain() {
+    let mut scenario = Scenario::new();
+    scenario.mint_and_burn(100, 30);
+    scenario.append_block(None);
+    let mut replayer = scenario.create_replayer();
+    replayer.replay_page(&scenario.log).unwrap();
+    let supply = &replayer.compute_report().unwrap().assets[1];
+    assert_eq!((supply.issued, supply.minted, supply.burned, supply.ledger_balances), (0, 100, 30, 70));
+
+    for order_index in 0..2 {
+        let mut heights = scenario.create_replayer().replay_page(&scenario.log).unwrap();
+        heights.iter_mut().flat_map(|audited| &mut audited.effects).nth(order_index).unwrap().mints.clear();
+        let mut checker = PromiseChecker::new(scenario.network.id(), &scenario.network.genesis.registry);
+        let violation = heights.iter().try_for_each(|audited| checker.check_height(audited)).unwrap_err();
+        assert!(violation.promise == Promise::Supply && violation.detail.contains("ledger holds"), "{violation}");
+    }
+}
+
+#[test]
 fn reports_a_balance_that_is_not_the_supply_plus_the_open_entries() {
     let scenario = run_scenario();
     type Releases = Vec<(ChainId, Release)>;

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use alloy_primitives::U256;
-use alloy_sol_types::SolCall;
+use alloy_sol_types::{SolCall, SolStruct};
 use interlane_audit::{FinalizedBlock, LogPage, Replayer};
 use interlane_channel::{MemoryOutboxStore, build_delivery};
-use interlane_execution::abi::IGateway;
+use interlane_execution::abi::{IGateway, IIssuer, create_token_domain};
 use interlane_execution::{AccountGroup, Allocation, BaseView, ChainState, UnsignedTransaction, Wallet, prepare_batch};
 use interlane_follower::BaseBlock;
 use interlane_primitives::*;
@@ -19,6 +19,8 @@ pub const LEDGER: ChainId = TestNetwork::LEDGER;
 pub const ROLLUP_A: ChainId = ChainId(LEDGER.0 + 1);
 pub const ROLLUP_B: ChainId = ChainId(LEDGER.0 + 2);
 pub const GENESIS_BALANCE: u128 = 1_000_000_000;
+/// The scenario's wallet is its only issuer key.
+pub const TOKEN: AssetIndex = AssetIndex(1);
 const BATCH_GAS: u64 = 100_000_000;
 
 pub struct Scenario {
@@ -58,6 +60,13 @@ impl Scenario {
         let group = AccountGroup::new(vec![wallet.address()], vec![(AssetIndex::NATIVE, GENESIS_BALANCE)]);
         let allocation = Allocation::new(vec![group]);
         let mut network = TestNetwork::new(2);
+        let (address, issuer_keys) = (derive_asset_address(TOKEN), IssuerKeys::new(vec![wallet.address()], None).ok());
+        network.genesis.registry.assets.push(AssetSpec {
+            symbol: "USD".into(),
+            address,
+            issuer_keys,
+            ..Default::default()
+        });
         network
             .genesis
             .registry
@@ -105,8 +114,24 @@ impl Scenario {
             gasLimit: gas_limit,
             payload: Default::default(),
         };
+        self.execute_call(chain, GATEWAY_ADDRESS, call.amount, &call);
+    }
+
+    /// Executes the first two orders of [`TOKEN`], for the wallet.
+    pub fn mint_and_burn(&mut self, minted: u64, burned: u64) {
+        let (spec, holder) = (self.network.genesis.registry.assets[1].clone(), self.wallet.address());
+        let mint = IIssuer::Mint::from((holder, U256::from(minted), U256::ZERO, U256::MAX, self.network.id().0));
+        let burn = IIssuer::Burn::from((holder, U256::from(burned), U256::ONE, U256::MAX, self.network.id().0));
+        let domain = create_token_domain(LEDGER, &spec);
+        let [mint_signatures, burn_signatures] = [mint.eip712_signing_hash(&domain), burn.eip712_signing_hash(&domain)]
+            .map(|digest| vec![self.wallet.sign_hash(digest).as_bytes().into()]);
+        self.execute_call(LEDGER, spec.address, U256::ZERO, &IIssuer::mintCall::from((mint, mint_signatures)));
+        self.execute_call(LEDGER, spec.address, U256::ZERO, &IIssuer::burnCall::from((burn, burn_signatures)));
+    }
+
+    fn execute_call(&mut self, chain: ChainId, to: Address, value: U256, call: &impl SolCall) {
         let nonce = self.get_state(chain).get_account(self.wallet.address()).nonce;
-        let (to, value, input) = (Some(GATEWAY_ADDRESS), call.amount, call.abi_encode().into());
+        let (to, input) = (Some(to), call.abi_encode().into());
         let raw = self.wallet.sign_transaction(UnsignedTransaction {
             chain,
             nonce,

@@ -36,7 +36,7 @@ pub struct Cluster {
     networks: Vec<(Role, Network)>,
     pub payment_count: u64,
     allocations: AllocationLoader,
-    wallet: Wallet,
+    pub wallet: Wallet,
 }
 
 pub fn create_archiver_key() -> NodeKey {

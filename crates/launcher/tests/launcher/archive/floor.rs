@@ -22,7 +22,7 @@ const REPLICA: &str = "replica";
 const STEP: Height = 256;
 
 /// Every node prunes all that the floor permits.
-fn set_retention(genesis: &mut Genesis, settings: &mut Settings) {
+pub fn set_retention(genesis: &mut Genesis, settings: &mut Settings) {
     genesis.registry.rules.history =
         HistoryPolicy { retention_ms: Some(1), snapshot_interval_ms: 1, ..Default::default() };
     settings.retention_ms = Some(1_000);
@@ -40,7 +40,7 @@ impl Cluster {
     }
 
     /// Waits until the floor has reached `height`, and the nodes have pruned up to it.
-    async fn wait_for_floor(&self, height: Height) {
+    pub async fn wait_for_floor(&self, height: Height) {
         self.wait_until(|cluster| cluster.get_floor_height() >= height).await;
         self.simulation.sleep(Duration::from_secs(3)).await;
         let network = Network::from_genesis(self.simulation.runtime(), &self.keys.genesis, None);
@@ -65,7 +65,7 @@ impl Cluster {
         network.call(keys.validators[0].id(), &request, Duration::from_secs(1)).await.unwrap();
     }
 
-    async fn run_audit(&self, host: &str, config: AuditConfig) -> Result<AuditReport, AuditError> {
+    pub async fn run_audit(&self, host: &str, config: AuditConfig) -> Result<AuditReport, AuditError> {
         let auditor = self.open_auditor(host, AuditConfig { state_memory_bytes: Some(1 << 20), ..config }).await?;
         let height = auditor.fetch_finalized_height().await?;
         let mut auditor = auditor.advance_to(height, drop).await?;

@@ -4,4 +4,5 @@ mod audit;
 mod cluster;
 mod export;
 mod floor;
+mod mints;
 mod store;

@@ -12,9 +12,11 @@ use interlane_primitives::{
 use revm::context::JournalTr;
 
 use super::computation::ComputationMeter;
+use super::issuer::read_mint_totals;
 use super::message_fee::PaidFee;
 use super::message_state::{await_return, needs_return_key};
 use super::prices::GasCosts;
+use super::signature_check::SignatureCheck;
 use super::{StateJournal, encode_log};
 use crate::abi::IGateway;
 use crate::registry_view::RegistryView;
@@ -52,6 +54,8 @@ pub struct GatewayState {
     parent: ChainState,
     /// The message whose recipient is running. Its amount is credited, but not yet in `flows`.
     pub current_message: Option<IGateway::getCurrentMessageReturn>,
+    /// Set by a token for the frame that revm is opening, and taken as soon as that exists.
+    pub(super) signature_check: Option<SignatureCheck>,
     /// They reach `channels` and `flows`, which cannot be rolled back, only when the transaction ends.
     pending_sends: Vec<(ChainIndex, Message, PaidFee)>,
 }
@@ -77,6 +81,7 @@ impl GatewayState {
             computation: ComputationMeter::default(),
             parent: parent.clone(),
             current_message: None,
+            signature_check: None,
             pending_sends: Vec::new(),
         }
     }
@@ -153,6 +158,8 @@ impl GatewayState {
     pub fn compute_token_supply(&mut self, journal: &mut StateJournal, asset: AssetIndex, token: Address) -> U256 {
         self.drop_reverted_sends(journal);
         let issued = self.registry.get_issued_amount(asset, self.issued_asset_count);
+        let is_mintable = self.registry.initial_supplies.contains_key(&asset);
+        let issued = if is_mintable { read_mint_totals(journal, token).adjust_supply(issued) } else { issued };
         let settled =
             find_totals(&self.flows.totals, asset).compute_supply(self.parent.get_totals(asset).compute_supply(issued));
         let incoming =

@@ -14,6 +14,7 @@ use super::interpreter::run_interpreter;
 use super::presigned::{restore_nonce, start_presigned_creation};
 use super::recreation::Recreation;
 use super::self_destruct::clear_destroyed_accounts;
+use super::signature_check::start_signature_check;
 use super::tracing::run_traced_frames;
 use super::transfer::compute_gas_cost;
 use super::{ChainEvm, EvmError};
@@ -92,7 +93,10 @@ pub trait FrameRunner {
     #[inline]
     fn start_frame(&mut self, evm: &mut ChainEvm, frame: FrameInit) -> Result<Option<FrameResult>, EvmError> {
         Ok(match evm.frame_init(frame)? {
-            ItemOrResult::Item(_) => None,
+            ItemOrResult::Item(_) => {
+                start_signature_check(evm);
+                None
+            }
             ItemOrResult::Result(result) => Some(result),
         })
     }

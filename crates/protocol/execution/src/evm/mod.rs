@@ -13,6 +13,7 @@ mod gateway_state;
 mod halt_reason;
 mod handler;
 mod interpreter;
+mod issuer;
 mod message_fee;
 mod message_state;
 mod overrides;
@@ -22,8 +23,10 @@ mod prices;
 mod recreation;
 mod references;
 mod self_destruct;
+mod signature_check;
 mod token;
 mod token_bridge;
+mod token_signatures;
 mod tracing;
 mod transfer;
 

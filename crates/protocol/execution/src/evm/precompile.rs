@@ -1,6 +1,6 @@
 //! Routes calls to the gateway and the tokens, behind the guards that revm does not apply to precompiles.
 
-use alloy_primitives::U256;
+use alloy_primitives::{Bytes, U256};
 use alloy_sol_types::abi::AbiDecoderConfig;
 use alloy_sol_types::{SolError, SolEvent, SolInterface};
 use interlane_primitives::{Address, Feature, GATEWAY_ADDRESS};
@@ -13,6 +13,7 @@ use revm::primitives::hardfork::SpecId;
 use super::delegation::is_delegated_to_precompile;
 use super::presigned::is_presigned_call;
 use super::prices::get_precompile_factor;
+use super::signature_check::SignatureCheck;
 use super::{EvmContext, GatewayState, StateJournal, encode_log, gateway, token};
 use crate::abi::IGateway;
 use crate::gas::{PRECOMPILE_BYTE_GAS, PRECOMPILE_CALL_GAS, SPEC};
@@ -22,6 +23,8 @@ pub enum Failure {
     Revert(Vec<u8>),
     /// Consumes all gas.
     Halt(InstructionResult),
+    /// The token has changed nothing, and the call continues in the signature checker with this input.
+    SignatureCheck(Bytes),
 }
 
 impl<E: SolError> From<E> for Failure {
@@ -42,6 +45,8 @@ pub struct PrecompileCall<'a> {
     pub is_direct: bool,
     is_static: bool,
     gas: Gas,
+    /// The part of the charged gas that the block's meter counts as computation.
+    computation_gas: u64,
 }
 
 impl PrecompileCall<'_> {
@@ -49,8 +54,17 @@ impl PrecompileCall<'_> {
         if self.gas.record_regular_cost(amount) { Ok(()) } else { Err(Failure::Halt(InstructionResult::OutOfGas)) }
     }
 
+    pub fn charge_computation(&mut self, amount: u64) -> Result<(), Failure> {
+        self.charge_gas(amount).map(|()| self.computation_gas += amount)
+    }
+
     pub fn undo_charge(&mut self, amount: u64) {
         self.gas.erase_cost(amount);
+    }
+
+    /// Returns `block.timestamp`, which is in seconds.
+    pub fn get_block_timestamp(&self) -> U256 {
+        U256::from(self.gateway.timestamp_ms / 1000)
     }
 
     pub fn get_remaining_gas(&self) -> u64 {
@@ -76,6 +90,12 @@ impl PrecompileCall<'_> {
     pub fn require_feature(&self, feature: Option<Feature>) -> Result<(), Failure> {
         let is_known = feature.is_none_or(|feature| self.gateway.registry.rules_version.has(feature));
         if is_known { Ok(()) } else { Err(IGateway::InvalidCallData.into()) }
+    }
+
+    /// Returns whether the input calls a function of `T`, and the rules have the `feature` that adds `T`.
+    pub fn has_selector_of<T: SolInterface>(&self, feature: Feature) -> bool {
+        self.gateway.registry.rules_version.has(feature)
+            && self.input.first_chunk().is_some_and(|&selector| T::valid_selector(selector))
     }
 
     pub fn require_value(&self, expected: U256) -> Result<(), Failure> {
@@ -171,6 +191,7 @@ impl PrecompileProvider<EvmContext> for Precompiles {
                 && !is_presigned_call(Some(address), &context.tx.data),
             is_static: inputs.is_static,
             gas: Gas::new_with_regular_gas_and_reservoir(inputs.gas_limit, inputs.reservoir),
+            computation_gas: 0,
         };
         let result = call.charge_gas(compute_call_gas(input.len())).and_then(|()| {
             // A delegated call reports another account as the caller, and a value that the precompile never received.
@@ -182,15 +203,20 @@ impl PrecompileProvider<EvmContext> for Precompiles {
                 None => gateway::run_gateway_call(&mut call),
             }
         });
+        if matches!(result, Err(Failure::Halt(_))) {
+            call.gas.spend_all();
+        }
+        let used_gas = inputs.gas_limit - call.gas.remaining();
+        call.gateway.computation.state_gas += used_gas - call.computation_gas;
         let (status, output) = match result {
             Ok(output) => (InstructionResult::Return, output),
             Err(Failure::Revert(output)) => (InstructionResult::Revert, output),
-            Err(Failure::Halt(status)) => {
-                call.gas.spend_all();
-                (status, Vec::new())
+            Err(Failure::Halt(status)) => (status, Vec::new()),
+            Err(Failure::SignatureCheck(input)) => {
+                call.gateway.signature_check = Some(SignatureCheck { input, used_gas });
+                return Ok(None);
             }
         };
-        call.gateway.computation.state_gas += inputs.gas_limit - call.gas.remaining();
         Ok(Some(InterpreterResult::new(status, output.into(), call.gas)))
     }
 

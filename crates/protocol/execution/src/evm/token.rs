@@ -2,19 +2,28 @@
 
 use alloy_primitives::U256;
 use alloy_sol_types::SolValue;
-use interlane_primitives::{Address, AssetIndex};
+use interlane_primitives::{Address, AssetIndex, Feature};
 
 use super::GatewayState;
 use super::balances::{credit_balance, debit_balance, get_balance, read_slot, replace_slot};
+use super::issuer::run_issuer_call;
 use super::precompile::{Failure, PrecompileCall};
+use super::token_signatures::run_signature_call;
 use crate::abi::IERC20::{self, IERC20Calls};
-use crate::abi::is_asset_address;
+use crate::abi::IIssuer::IIssuerCalls;
+use crate::abi::ITokenSignatures::ITokenSignaturesCalls;
+use crate::abi::{create_token_domain, is_asset_address};
 use crate::gas::TOKEN_WRITE_GAS;
 use crate::layout::derive_allowance_slot;
 
 pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Address) -> Result<Vec<u8>, Failure> {
     call.require_value(U256::ZERO)?;
     let spec = &call.gateway.registry.assets[usize::from(asset.0)];
+    if call.has_selector_of::<ITokenSignaturesCalls>(Feature::TokenSignatures) {
+        return run_signature_call(call, create_token_domain(call.gateway.chain, spec), token);
+    } else if call.has_selector_of::<IIssuerCalls>(Feature::Issuers) {
+        return run_issuer_call(call, asset, token);
+    }
     match call.decode_input()? {
         IERC20Calls::name(_) => Ok(spec.name.abi_encode()),
         IERC20Calls::symbol(_) => Ok(spec.symbol.abi_encode()),
@@ -25,14 +34,7 @@ pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Addre
             Ok(read_slot(call.journal, token, derive_allowance_slot(query.owner, query.spender)).abi_encode())
         }
         IERC20Calls::approve(IERC20::approveCall { spender, value }) => {
-            call.charge_write(TOKEN_WRITE_GAS)?;
-            validate_approval(call, call.caller, spender)?;
-            let previous = replace_slot(call.journal, token, derive_allowance_slot(call.caller, spender), value);
-            if previous.is_zero() && !value.is_zero() {
-                call.charge_new_key(TOKEN_WRITE_GAS)?;
-            }
-            call.emit_event(token, &IERC20::Approval { owner: call.caller, spender, value });
-            Ok(true.abi_encode())
+            set_allowance(call, token, call.caller, spender, value).map(|()| true.abi_encode())
         }
         IERC20Calls::transfer(IERC20::transferCall { to, value }) => {
             transfer_tokens(call, token, call.caller, to, value)
@@ -44,7 +46,24 @@ pub fn run_token_call(call: &mut PrecompileCall, asset: AssetIndex, token: Addre
     }
 }
 
-fn transfer_tokens(
+pub fn set_allowance(
+    call: &mut PrecompileCall,
+    token: Address,
+    owner: Address,
+    spender: Address,
+    value: U256,
+) -> Result<(), Failure> {
+    call.charge_write(TOKEN_WRITE_GAS)?;
+    validate_approval(call, owner, spender)?;
+    let previous = replace_slot(call.journal, token, derive_allowance_slot(owner, spender), value);
+    if previous.is_zero() && !value.is_zero() {
+        call.charge_new_key(TOKEN_WRITE_GAS)?;
+    }
+    call.emit_event(token, &IERC20::Approval { owner, spender, value });
+    Ok(())
+}
+
+pub fn transfer_tokens(
     call: &mut PrecompileCall,
     token: Address,
     from: Address,

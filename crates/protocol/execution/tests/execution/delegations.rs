@@ -31,7 +31,7 @@ impl Network {
     }
 
     /// Makes the other wallet delegate to `delegate`, and returns its address.
-    fn delegate_other_wallet(&mut self, chain: ChainId, delegate: Address) -> Address {
+    pub fn delegate_other_wallet(&mut self, chain: ChainId, delegate: Address) -> Address {
         let authorization =
             self.other_wallet.sign_authorization(chain, delegate, self.get_nonce(chain, &self.other_wallet));
         assert!(self.execute_authorizations(chain, vec![authorization]).is_success);

@@ -7,6 +7,7 @@ mod fees;
 mod finality;
 mod harness;
 mod history;
+mod issuers;
 mod membership;
 mod registry;
 mod releases;

@@ -5,6 +5,7 @@ mod outcomes;
 mod payment;
 mod proofs;
 mod remote;
+mod statements;
 mod status;
 mod transactions;
 
@@ -13,14 +14,14 @@ use alloy_sol_types::SolCall;
 use interlane_execution::Transaction;
 use interlane_execution::abi::IGateway;
 use interlane_primitives::{
-    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Handover, Hash, MessageId, QueueKind, codec,
+    Address, AssetIndex, AssetSpec, AssetTotals, ChainId, Delivery, Handover, Hash, Height, MessageId, QueueKind, codec,
 };
 use interlane_rollup::HeaderAge;
 use interlane_rpc_types::{
     AssetSupply, BalanceProof, BalancesProof, ChainProof, ChannelCounters, ChannelProof, DeliveryProof, Encoded,
     ErrorCode, InterlaneApiServer, MessagePage, MessageStatus, NodeStatus, OutcomeFilter, OutcomeOptions, OutcomeProof,
-    PageRequest, PaymentOutcome, RegistryProof, SendResult, Status, SubmittedDelivery, TransactionProof,
-    TransactionStatus,
+    PageRequest, PaymentOutcome, QueueSuffix, RegistryProof, SendResult, StateProofs, Status, SubmittedDelivery,
+    SuffixProof, TransactionProof, TransactionStatus,
 };
 use jsonrpsee::core::{RpcResult, SubscriptionResult, async_trait};
 use jsonrpsee::{Extensions, PendingSubscriptionSink};
@@ -97,7 +98,9 @@ impl InterlaneApiServer for Chain {
             let issued = if is_issued { registry.get_issued_amount(view.handle.index(), asset) } else { 0 };
             let totals = view.state.get_totals(asset);
             let AssetTotals { sent, received, returned, .. } = totals;
-            AssetSupply { asset, issued, sent, received, returned, supply: totals.compute_supply(issued) }
+            let mints = spec.issuer_keys.as_ref().map(|_| view.state.get_mint_totals(asset)).unwrap_or_default();
+            let supply = totals.compute_supply(mints.adjust_supply(issued));
+            AssetSupply { asset, issued, minted: mints.minted, burned: mints.burned, sent, received, returned, supply }
         };
         Ok((0..=u16::MAX).zip(&registry.assets).map(describe_asset).collect())
     }
@@ -136,6 +139,18 @@ impl InterlaneApiServer for Chain {
 
     async fn get_registry_proof(&self) -> RpcResult<Encoded<RegistryProof>> {
         Ok(Encoded(self.prove_registry().await?))
+    }
+
+    async fn get_registry_proof_at(&self, height: Height) -> RpcResult<Encoded<RegistryProof>> {
+        Ok(Encoded(self.prove_registry_at(height).await?))
+    }
+
+    async fn get_state_proofs(&self, height: Height, keys: Vec<Hash>) -> RpcResult<Option<Encoded<StateProofs>>> {
+        Ok(self.prove_state_at(height, keys).await?.map(Encoded))
+    }
+
+    async fn get_suffix_proofs(&self, suffixes: Vec<QueueSuffix>) -> RpcResult<Encoded<Vec<SuffixProof>>> {
+        Ok(Encoded(self.query(move |view| statements::prove_suffixes(&view.history, &suffixes)).await?))
     }
 
     async fn get_handovers(&self, first_epoch: u64) -> RpcResult<Vec<Encoded<Handover>>> {
