@@ -13,6 +13,11 @@ use bytes::Bytes;
 
 pub(crate) const TEMPORARY_SUFFIX: &str = ".partial";
 
+/// A write of at least this length is bulk data, whose write-back starts at once, in steps of at most the second length.
+/// A sync that submits all of it delays every other sync on the disk (`journal/decisions/disk-writes.md`).
+const MIN_BULK_WRITE_BYTES: usize = 256 << 10;
+const MAX_WRITE_BACK_BYTES: usize = 1 << 20;
+
 pub(crate) trait FileSystem: Send + Sync {
     fn create_directory(&self, path: &Path) -> io::Result<()>;
     fn list_files(&self, path: &Path) -> io::Result<Vec<String>>;
@@ -125,6 +130,15 @@ impl FileSystem for OsFileSystem {
     }
 }
 
+/// Starts to write the dirty pages of a range, without waiting for them. The next sync reports any failure.
+#[cfg(target_os = "linux")]
+#[allow(unsafe_code, reason = "neither std nor rustix wraps this system call")]
+fn start_write_back(file: &fs::File, offset: u64, length: usize) {
+    use std::os::fd::AsRawFd;
+    // SAFETY: the call takes no pointer, and `file` keeps the descriptor open.
+    unsafe { libc::sync_file_range(file.as_raw_fd(), offset as _, length as _, libc::SYNC_FILE_RANGE_WRITE) };
+}
+
 impl File for fs::File {
     fn get_length(&self) -> io::Result<u64> {
         Ok(self.metadata()?.len())
@@ -137,7 +151,15 @@ impl File for fs::File {
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.write_all_at(bytes, offset)
+        if bytes.len() < MIN_BULK_WRITE_BYTES {
+            return self.write_all_at(bytes, offset);
+        }
+        for (offset, chunk) in (offset..).step_by(MAX_WRITE_BACK_BYTES).zip(bytes.chunks(MAX_WRITE_BACK_BYTES)) {
+            self.write_all_at(chunk, offset)?;
+            #[cfg(target_os = "linux")]
+            start_write_back(self, offset, chunk.len());
+        }
+        Ok(())
     }
 
     fn set_length(&self, length: u64) -> io::Result<()> {

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use interlane_execution::ChainState;
 use interlane_rollup_state::ChainCheckpoint;
+use rand::Rng;
 use tokio::sync::Notify;
 use tracing::{error, warn};
 
@@ -32,10 +33,13 @@ impl Checkpoints {
 /// Runs a checkpoint at a fixed interval. After a failure, the next one covers its blocks.
 pub(crate) async fn write_checkpoints(node: Arc<Node>) {
     let (context, mut has_failed) = (&node.context, false);
+    let interval = context.config.checkpoint_interval;
+    // Nodes that share a machine start together, and would otherwise write together.
+    let mut delay = interval.mul_f64(context.runtime.create_rng().random_range(0.25..1.0));
     for checkpoint_index in 0u64.. {
         tokio::select! {
             biased;
-            () = context.runtime.sleep(context.config.checkpoint_interval) => {}
+            () = context.runtime.sleep(std::mem::replace(&mut delay, interval)) => {}
             () = context.checkpoints.requested.notified(), if !has_failed => {}
         }
         // With retention, an old resume height could fall below what the validators keep.

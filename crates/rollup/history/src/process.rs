@@ -20,6 +20,8 @@ use crate::index::{Index, Posting, ScanCursor};
 use crate::tables::{Metadata, Tables, encode_value, read_value};
 
 const SEGMENT_SIZE_BYTES: u32 = 32 << 20;
+/// Records are appended once they have this size, so that the disk writes them while the next ones are encoded.
+const APPEND_BYTES: usize = 512 << 10;
 const BLOCK_CACHE_BYTES: u64 = 64 << 20;
 const BLOCK_CACHE_ITEMS: usize = 256;
 /// About 1 GiB of memory, or ten times what a busy process accumulates between two syncs.
@@ -155,15 +157,20 @@ impl Storage {
             return Ok(());
         }
         let blocks: Vec<_> = unsynced.iter().flat_map(|data| &data.blocks).collect();
-        let unwritten: Vec<_> = blocks.iter().filter(|recent| recent.location.get().is_none()).collect();
-        let mut records = Vec::with_capacity(unwritten.len());
-        for recent in &unwritten {
-            records.push(encode_receipts(&recent.block.receipts));
-            // Computed now, while the block is in the CPU's cache.
-            recent.get_postings(self.index_seed);
-        }
-        for (recent, location) in unwritten.iter().zip(self.log.append_all(&records)?) {
-            recent.location.get_or_init(|| location);
+        let mut unwritten = blocks.iter().filter(|recent| recent.location.get().is_none()).peekable();
+        while unwritten.peek().is_some() {
+            let (mut encoded, mut records, mut byte_count) = (Vec::new(), Vec::new(), 0);
+            while let Some(recent) = unwritten.next_if(|_| byte_count < APPEND_BYTES) {
+                let record = encode_receipts(&recent.block.receipts);
+                // Computed now, while the block is in the CPU's cache.
+                recent.get_postings(self.index_seed);
+                byte_count += record.len();
+                encoded.push(recent);
+                records.push(record);
+            }
+            for (recent, location) in encoded.into_iter().zip(self.log.append_all(&records)?) {
+                recent.location.get_or_init(|| location);
+            }
         }
         self.log.sync()?;
 

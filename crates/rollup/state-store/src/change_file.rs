@@ -21,6 +21,7 @@ const SUFFIX: &str = ".changes";
 /// Of a file that is being written.
 const PARTIAL_SUFFIX: &str = ".partial-changes";
 const BLOCK_ENTRY_COUNT: usize = 1024;
+const WRITE_BUFFER_BYTES: usize = 512 << 10;
 const LENGTH_BYTES: u64 = size_of::<u64>() as u64;
 
 pub struct ChangeFile {
@@ -67,20 +68,26 @@ impl ChangeFile {
         let (directory, stem) = (&files.directory, format!("{generation}-{}-{}", numbers.start, numbers.end));
         let (name, partial_name) = (format!("{stem}{SUFFIX}"), format!("{stem}{PARTIAL_SUFFIX}"));
         let write_blocks = || {
-            let (file, mut blocks, mut length) = (directory.open_file(&partial_name)?, Vec::new(), 0);
+            let (file, mut blocks) = (directory.open_file(&partial_name)?, Vec::new());
+            let (mut written_length, mut buffer) = (0, Vec::new());
             file.set_length(0)?;
             for entries in &changes.chunks(BLOCK_ENTRY_COUNT) {
                 let (entries, mut encoded) = (entries.collect::<io::Result<Vec<_>>>()?, Vec::new());
                 encode_entries(&entries, &mut encoded);
-                let block = encode_with_checksum(&encoded);
-                file.write_at(length, &block)?;
-                blocks.push((entries[0].0, length..length + block.len() as u64));
-                length += block.len() as u64;
+                let start = written_length + buffer.len() as u64;
+                buffer.extend(encode_with_checksum(&encoded));
+                let end = written_length + buffer.len() as u64;
+                blocks.push((entries[0].0, start..end));
+                if buffer.len() >= WRITE_BUFFER_BYTES {
+                    file.write_at(std::mem::replace(&mut written_length, end), &buffer)?;
+                    buffer.clear();
+                }
             }
             let mut index = encode_with_checksum(&blocks);
             index.extend((index.len() as u64).to_le_bytes());
-            files.write_durably(&*file, length, &index)?;
-            files.written_bytes.fetch_add(length, Relaxed);
+            buffer.extend(index);
+            files.write_durably(&*file, written_length, &buffer)?;
+            files.written_bytes.fetch_add(written_length, Relaxed);
             directory.move_entry(&partial_name, directory, &name).map(|()| blocks)
         };
         let blocks = write_blocks().inspect_err(|_| drop(directory.remove_file(&partial_name)))?;

@@ -12,8 +12,6 @@ const MAX_CYCLE_BYTES: u64 = 1 << 30;
 /// Keeps small states from being rewritten often.
 const SMALL_STATE_CYCLE_BYTES: u64 = 32 << 20;
 const MIN_CYCLE_BYTES: u64 = 16 << 10;
-/// Bytes of shards that a sweep writes for each byte of the log, while the limits above allow it.
-const TARGET_WRITE_AMPLIFICATION: u64 = 4;
 /// Rather than write more than this, the runs exceed their share of the memory.
 const MAX_WRITE_AMPLIFICATION: u64 = 64;
 
@@ -62,7 +60,8 @@ impl StateStoreConfig {
     /// a cycle's changes, so they take less than half of this.
     pub(crate) fn compute_cycle_bytes(&self, shard_bytes: u64, record_bytes: u64) -> u64 {
         let affordable_bytes = MAX_CYCLE_BYTES.min(self.memory_bytes as u64 / 2);
-        let target_bytes = (shard_bytes / TARGET_WRITE_AMPLIFICATION).max(SMALL_STATE_CYCLE_BYTES);
+        // The sweep then writes as much as the log. A longer cycle would save at most half of their sum.
+        let target_bytes = shard_bytes.max(SMALL_STATE_CYCLE_BYTES);
         // Each cycle logs every record again.
         let min_bytes = MIN_CYCLE_BYTES.max(shard_bytes / MAX_WRITE_AMPLIFICATION).max(4 * record_bytes);
         target_bytes.min(affordable_bytes).max(min_bytes)

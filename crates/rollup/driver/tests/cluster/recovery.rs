@@ -80,6 +80,8 @@ fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
         |config| config.max_replay_duration = std::time::Duration::ZERO,
         async |mut cluster| {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
+            // Each peer offers its last checkpoint, and only equal ones are sources of the same snapshot.
+            cluster.sleep_ms(1_500).await;
             cluster.simulation.wipe_disk(VERIFIERS[0]);
             cluster.start_host(VERIFIERS[0]).await;
             let snapshot_count = Arc::new(AtomicUsize::new(0));

@@ -16,8 +16,7 @@ const FORMAT_VERSION: u8 = 1;
 pub(super) const RUN_SUFFIX: &str = ".run";
 /// A file has this suffix until it is complete and durable.
 pub(super) const PARTIAL_SUFFIX: &str = ".partial";
-/// A long merge syncs this much at a time, because a larger write-back would delay the node's other syncs.
-const SYNC_INTERVAL_BYTES: usize = 4 << 20;
+const WRITE_BUFFER_BYTES: usize = 512 << 10;
 
 /// Consecutive blocks of one chain, all of whose overwritten values are in a run.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -108,17 +107,17 @@ impl RunWriter<'_> {
     /// Finishes the page of `level`, and adds it to its parent.
     fn link_page(&mut self, level: usize) -> Result<()> {
         let (last_key, location) = self.finish_page(level);
-        if self.buffer.len() >= SYNC_INTERVAL_BYTES {
-            self.sync_buffer()?;
+        if self.buffer.len() >= WRITE_BUFFER_BYTES {
+            self.write_buffer()?;
         }
         self.push_entry(level + 1, &(last_key, location.to_value()))
     }
 
-    fn sync_buffer(&mut self) -> Result<()> {
+    fn write_buffer(&mut self) -> Result<()> {
         self.file.write_at(self.written_bytes, &self.buffer)?;
         self.written_bytes += self.buffer.len() as u64;
         self.buffer.clear();
-        Ok(self.file.sync()?)
+        Ok(())
     }
 
     fn write_run(mut self, summary: Summary, mut entries: impl Iterator<Item = Result<Entry>>) -> Result<()> {
@@ -131,7 +130,8 @@ impl RunWriter<'_> {
         }
         let footer = encode_with_checksum(&Footer { summary, root: self.finish_page(level).1, depth: level as u8 });
         self.buffer.extend([&footer[..], &(footer.len() as u32).to_le_bytes()].concat());
-        self.sync_buffer()
+        self.write_buffer()?;
+        Ok(self.file.sync()?)
     }
 }
 
