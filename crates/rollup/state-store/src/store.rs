@@ -21,6 +21,8 @@ use crate::snapshot::{Snapshot, StoredVersion};
 
 /// The log keeps whole segments, so it exceeds what it needs by at most one of these parts of a cycle.
 const SEGMENTS_PER_CYCLE: u64 = 16;
+/// The rest of the budget is for the blocks that are already executed.
+const FULL_MEMORY_RATIO: f64 = 0.95;
 
 /// The caller's name for a state.
 pub type StateId = u32;
@@ -133,6 +135,17 @@ impl StateStore {
         };
         file.visit_buckets(|_, _| ())?;
         Ok(Some((file.reference.id, file.get_length())))
+    }
+
+    /// Returns whether the memory in use has nearly reached the budget, with more nodes than their share of it. Eviction
+    /// prevents that as long as it finds committed nodes, so only a commit then makes room.
+    pub fn is_memory_full(&self) -> bool {
+        let config = &self.files.config;
+        self.node_cache.count_used_bytes() > config.compute_node_cache_bytes() && {
+            let statistics = self.get_statistics();
+            let used_bytes = statistics.count_memory_bytes() - statistics.node_bytes + statistics.used_node_bytes;
+            used_bytes as f64 > FULL_MEMORY_RATIO * config.memory_bytes as f64
+        }
     }
 
     /// Returns the sizes and counts, without waiting for the disk.

@@ -131,6 +131,11 @@ impl NodeStore {
         self.engine.get_statistics().count_memory_bytes() + self.codes.count_memory_bytes() as u64
     }
 
+    /// Returns whether further changes would exceed the budget unless a checkpoint comes first. It does not block.
+    pub fn is_memory_full(&self) -> bool {
+        self.engine.is_memory_full()
+    }
+
     /// Sets the gauges and counters of the states. It does not block.
     pub fn record_metrics(&self) {
         let statistics = self.engine.get_statistics();

@@ -27,6 +27,10 @@ const MAX_UNPERSISTED_KEYS: usize = 1 << 20;
 /// The path of such a key takes over 1 kB, which cannot be evicted. A checkpoint starts early once one chain's paths take
 /// about a tenth of the budget.
 const BUDGET_BYTES_PER_UNPERSISTED_KEY: usize = 16 << 10;
+/// Keys whose paths take less than about a fortieth of the budget never make execution wait, nor do fewer than the
+/// minimum. That bounds the rate of checkpoints under a budget that is too small.
+const BUDGET_BYTES_PER_BLOCKING_KEY: usize = 64 << 10;
+const MIN_BLOCKING_KEYS: usize = 4096;
 
 enum Step {
     Execute { parent: ChainState, input: Arc<ChainInput> },
@@ -163,7 +167,12 @@ impl ChainDriver {
 
     /// Returns the input after `parent`, if it needs no waiting.
     fn find_ready_input(&self, parent: &ChainState) -> Option<ReadyInput> {
-        let input = find_next_input(&self.chain.read_progress(), parent, &self.batches)?;
+        let progress = self.chain.read_progress();
+        if self.must_wait_for_checkpoint(&progress) || self.must_wait_for_finalization(&progress) {
+            return None;
+        }
+        let input = find_next_input(&progress, parent, &self.batches)?;
+        drop(progress);
         if input.base_height.is_none() && input.input.content.compute_charge().gas > MAX_APPENDED_PREVIEW_GAS {
             return None;
         }
@@ -209,16 +218,39 @@ impl ChainDriver {
     /// Bounds the memory of finalized blocks while the disk is full or slow, or while the chain catches up.
     pub(super) async fn wait_for_disk(&self) {
         let budgeted_key_count = self.node.config.state_memory_bytes / BUDGET_BYTES_PER_UNPERSISTED_KEY;
-        loop {
-            let key_count = self.chain.read_progress().unpersisted().key_count();
-            if key_count > budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 128, MAX_UNPERSISTED_KEYS / 4) {
+        let due_key_count = budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 128, MAX_UNPERSISTED_KEYS / 4);
+        let find_room = |progress: &Progress| {
+            let lacks_checkpoint = self.must_wait_for_checkpoint(progress);
+            if lacks_checkpoint || progress.unpersisted().key_count() > due_key_count {
                 self.node.checkpoints.request_checkpoint();
             }
-            if key_count <= MAX_UNPERSISTED_KEYS && !self.history.is_backlogged() {
-                return;
-            }
-            self.node.runtime.sleep(RETRY_DELAY).await;
-        }
+            (!lacks_checkpoint && !self.must_wait_for_finalization(progress) && !self.history.is_backlogged())
+                .then_some(())
+        };
+        // The memory and the history belong to all chains, so they can change without any progress of this one.
+        while self.node.runtime.timeout(RETRY_DELAY, self.chain.wait_until(&find_room)).await.is_err() {}
+    }
+
+    /// Returns whether the finalized keys that are not on the disk leave no memory for another block. While most changes
+    /// are not final yet, a checkpoint would free little.
+    fn must_wait_for_checkpoint(&self, progress: &Progress) -> bool {
+        let key_count = progress.unpersisted().key_count();
+        key_count > MAX_UNPERSISTED_KEYS
+            || (key_count > self.get_blocking_key_count()
+                && key_count > progress.count_pending_keys()
+                && self.node.states.is_memory_full())
+    }
+
+    /// Returns whether execution is far ahead of a block that only needs hashing to become final, and so fit for a checkpoint.
+    fn must_wait_for_finalization(&self, progress: &Progress) -> bool {
+        let oldest = progress.get_oldest_unchecked(true);
+        let committed = oldest.and_then(|oldest| progress.get_pending_block(oldest.commitment.block_number));
+        committed.is_some_and(|block| block.report.get().is_none())
+            && progress.count_pending_keys() > self.get_blocking_key_count()
+    }
+
+    fn get_blocking_key_count(&self) -> usize {
+        (self.node.config.state_memory_bytes / BUDGET_BYTES_PER_BLOCKING_KEY).max(MIN_BLOCKING_KEYS)
     }
 
     /// Retries without end, so the caller must also wait for its input to leave the window.

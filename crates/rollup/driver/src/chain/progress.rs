@@ -132,6 +132,11 @@ impl Progress {
         &self.pending
     }
 
+    /// Returns the sum of the changed keys of all pending blocks.
+    pub fn count_pending_keys(&self) -> usize {
+        self.pending.iter().map(|block| block.executed.changes.count_changed_keys()).sum()
+    }
+
     pub fn unpersisted(&self) -> &Unpersisted {
         &self.unpersisted
     }

@@ -117,6 +117,34 @@ fn rebuild_from_incremental_snapshots(state_memory_bytes: usize) {
 }
 
 #[test]
+fn a_node_whose_checkpoints_are_late_pauses_execution_at_its_memory_budget() {
+    run_configured_cluster(
+        |config| (config.state_memory_bytes, config.max_replay_duration) = (1 << 20, Duration::from_secs(3_600)),
+        async |cluster| {
+            let has_contract = |host, nonce| {
+                let (contract, chain) = (cluster.wallet.address().create(nonce), cluster.get_chain(host, SOURCE));
+                chain.get_finalized_state().is_ok_and(|state| !state.get_storage(contract, U256::from(1)).is_zero())
+            };
+            // Each contract has 512 keys, so the node stops at about the 20th.
+            let last_nonce = 47;
+            cluster.simulation.set_disk_full(VERIFIERS[0], true);
+            for nonce in 0..=last_nonce {
+                cluster.deploy_storage_contracts(nonce..nonce + 1).await;
+                cluster.sleep_ms(60).await;
+            }
+            cluster.simulation.wait_until(TIMEOUT, || has_contract(OPERATOR, last_nonce)).await;
+            let chain = cluster.get_chain(VERIFIERS[0], SOURCE);
+            let get_number = |chain: &interlane_rollup::ChainHandle| *chain.subscribe_finalized().borrow();
+            let (paused_number, last_number) = (get_number(&chain), get_number(&cluster.get_chain(OPERATOR, SOURCE)));
+            assert!((8..last_number * 2 / 3).contains(&paused_number), "block {paused_number} of {last_number}");
+
+            cluster.simulation.set_disk_full(VERIFIERS[0], false);
+            cluster.simulation.wait_until(TIMEOUT, || has_contract(VERIFIERS[0], last_nonce)).await;
+        },
+    );
+}
+
+#[test]
 fn a_registered_peer_pins_at_most_two_exports_until_they_are_idle() {
     run_cluster(async |mut cluster| {
         let (exporter, mut numbers) = (cluster.get_node_id(VERIFIERS[0]), Vec::new());
