@@ -2,10 +2,11 @@
 
 use std::{future::ready, os::unix::fs::PermissionsExt, sync::Arc};
 
-use interlane_execution::CREATE2_DEPLOYER_ADDRESS;
+use alloy_primitives::Bytes;
+use interlane_execution::{CREATE2_DEPLOYER_ADDRESS, UnsignedTransaction, Wallet};
 use interlane_launcher::{
     AllocationFile, NodeConfig, files, keys,
-    local::{LocalNetwork, LocalSpec, create_devnet_allocation},
+    local::{LocalNetwork, LocalSpec, create_devnet_allocation, list_devnet_accounts},
 };
 use interlane_network::Network;
 use interlane_primitives::{
@@ -94,6 +95,40 @@ async fn the_pending_code_of_an_idle_rollup_has_the_deployer_that_a_pending_call
     .await;
     assert_ne!(fetch_code("pending").await, "0x");
     assert_eq!(fetch_code("0x0").await, "0x");
+}
+
+#[tokio::test]
+async fn a_delegation_is_refused_before_the_activation_of_version_4_and_executes_after_it() {
+    let workspace = Workspace::new().await;
+    let network = prepare_network(&workspace, |Genesis { registry, .. }| {
+        registry.rules = RulesSchedule::from_genesis_version(RulesVersion::V3);
+    });
+    let config_paths = network.nodes.iter().map(|node| node.node.config_path.display());
+    let _nodes = Vec::from_iter(config_paths.map(|path| workspace.start_daemon(&format!("node --config {path}"))));
+    let rollup = &network.network_file.rollups[0];
+    let (chain, wallet) = (rollup.chain_id, Wallet::from_private_key(list_devnet_accounts()[0].private_key).unwrap());
+    let (to, gas_limit, fee_cap) = (Some(wallet.address()), 100_000, 1_000_000);
+    let transaction = UnsignedTransaction { chain, to, gas_limit, fee_cap, ..UnsignedTransaction::default() };
+    let authorization = wallet.sign_authorization(chain, CREATE2_DEPLOYER_ADDRESS, 1);
+    let raw = Bytes::from(wallet.sign_with_authorizations(transaction, vec![authorization]));
+    let send_transaction = async || call_method(&rollup.rpc_urls[0], "eth_sendRawTransaction", json!([raw])).await;
+    wait_until(async || match send_transaction().await {
+        Err(error) if error.contains("type 4 needs rules version 4, active version 3") => Ok(()),
+        result => Err(result),
+    })
+    .await;
+    for command in ["activate-rules", "sign --key devnet/keys/governor.key", "submit"] {
+        workspace.run_command(&format!("change {command}")).await;
+    }
+    wait_until(&send_transaction).await;
+    for url in &rollup.rpc_urls {
+        wait_until(async || match call_method(url, "eth_getCode", json!([wallet.address(), "latest"])).await {
+            Ok(code) if code == format!("0xef0100{CREATE2_DEPLOYER_ADDRESS:x}") => Ok(()),
+            result => Err(result),
+        })
+        .await;
+    }
+    workspace.run_command("audit --network devnet/genesis.json --allocation-dir devnet/allocations").await;
 }
 
 #[tokio::test]
