@@ -59,7 +59,7 @@ A sender that has delegated, or has a pending authorization of its own, now has 
 ## Review
 
 Two models that had not written the change read it against the EIP. One also killed a node and wiped its disk, with a set and a cleared delegation in the state: all four nodes agreed, and the audit passed.
-Their findings were the limit above and [Multicall3's nonce](standard-contracts.md). Neither ran an activation of version 4 with such transactions in flight.
+Their findings were the limit above and [Multicall3's nonce](standard-contracts.md). A test added afterwards activates version 4 on real processes.
 
 ## The import
 

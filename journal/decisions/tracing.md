@@ -50,17 +50,41 @@ The mock for `forge test` inherits the emulator and adds a queue, so forks, repl
 
 ## Measurements
 
-`npm run time-tracing` on the busiest rollup of `lanvale.toml --rate-scale 0.2` (6,000 tx/s) with 400,000 wallets. The build had opt-level 1, on 12 cores of a machine with a load average of 50 to 100, so these are upper bounds.
-Medians of 20 requests, in two runs whose blocks had 139 and 170 receipts:
+`npm run time-tracing` runs `lanvale.toml` (30,000 tx/s, 12 million wallets) and queries its busiest rollup, whose blocks have 600 to 900 receipts. The figures are from an idle machine with 32 cores and no AVX-512 IFMA,
+without link-time optimization and without the audit. Each is the range of three runs. Medians of one request at a time:
 
 | Request | ms |
 |---|---|
-| `callTracer` of a block's first and last transaction | 3 to 4; 4 to 14 |
-| A block with `callTracer`, `prestateTracer` and the instructions | 6 to 33; 17 to 41; 47 to 66 |
-| `interlane_traceHop`; `interlane_simulateRoute` | 3 to 13; 4 to 5 |
-| `debug_traceCall`; `eth_createAccessList` (one run) | 2.9; 2.4 |
-| `eth_simulateV1` with 1 and 250 calls (one run) | 1.6; 24 |
-| A traced loop of 50,000,000 gas | 245 to 369 |
+| `callTracer` of a block's last transaction; `interlane_traceHop` | 26 to 37; 26 to 36 |
+| A block with `callTracer` (0.4 MB), `prestateTracer` (5 MB) and the instructions (7 MB) | 32 to 41; 59 to 70; 119 to 140 |
+| `debug_traceCall`; `eth_createAccessList`; `interlane_simulateRoute` | 0.5 to 0.9; 0.4 to 1.0; 1.4 to 3.7 |
+| `eth_simulateV1` with 250 calls | 7 to 8 |
+| A balance and a call on a state of 80 s ago | 0.8 to 1.4; 1.5 to 1.8 |
+| A traced loop of 50,000,000 gas | 175 to 184 |
+| A call that reads the limit of 10,000 keys of that state | 509 to 564 |
 
-Whether a flood of traces raises the payments' p99 is open. With 16 connections of the costliest traces, its 2 s windows were at 683 to 904 ms, against 578 to 678 in a run without any. A third run alternated floods and pauses:
-586 to 638 ms in its last flood, and 658 to 748 in its first pause. So the machine's noise was as large as any effect. An address that is already heavy waits behind its own traces: its estimate once took 2.6 s.
+## Floods
+
+Each flood has 16 connections from 8 addresses to each of that rollup's four nodes, for 10 s. The table gives the p99 in ms of all cross-rollup payments, and of a wallet's `eth_estimateGas`. The two programs ran alternately.
+
+| Flood | Payments before | Payments after | Estimate before | Estimate after |
+|---|---|---|---|---|
+| None | 585 to 621 | 585 to 600 | 6 to 17 | 6 to 10 |
+| Traced loops | 587 to 627 | 586 to 593 | 9 to 11 | 9 to 10 |
+| Traces of blocks | 623 to 713 | 605 to 625 | 66 to 77 | 17 to 27 |
+| Calls that read 10,000 old keys | 605 to 654 | 590 to 619 | 9 to 14 | 9 to 11 |
+| Simulations and routes | 588 to 615 | 587 to 597 | 34 to 47 | 29 to 74 |
+
+Three changes lie between them:
+
+1. **Traces have threads of their own, at nice 9.** They had shared those of heavy addresses, so a proxy's wallets waited behind them, and at nice 5 they ranked above a busy rollup's signature checks. Nice 15 or 19 was not tried:
+   an oversubscribed machine would then time out single traces.
+2. **A call on a state that is over 5 s old counts as a trace.** An address becomes heavy only after its first jobs, and these take half a second each. On 12 shared cores at 18,000 tx/s, eight new addresses had held
+   a wallet's estimate for 5.7 s. The table cannot show that, because its addresses are already heavy by then.
+3. **The whole method runs on those threads.** The threads' CPU times showed that the connection threads went from 0.1 to 0.5 cores during a flood of block traces. jsonrpsee copies an answer and parses it again, on a thread that also serves wallets.
+
+My first guess was that priority alone would do. With only the first two changes, block traces still gave 668 to 674 ms, against 638 to 764 before, and the estimate's p99 stayed above 80 ms. So the gain is the third change's.
+Two of those three runs also had windows of 764 to 2,808 ms, in pauses too. The three runs without the changes had none in a pause, nor did any of the six above. Their cause was not found.
+
+A flood of block traces still adds about 20 to 30 ms to the payments' p99, and one of simulations slows estimates. I did not find out why; the flooding client shares the machine, and its event loop also times the estimates.
+A call of 10,000 old keys is the slowest request. It searches each run's B-tree from the root, and a filter for each run would save most of that ([past-state.md](past-state.md)).
