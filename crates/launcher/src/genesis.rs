@@ -19,6 +19,23 @@ use crate::{
 /// Public keys by node name.
 pub type PublicKeys = BTreeMap<String, NodeId>;
 
+/// With more validators, terms are twice as long by default. Each change of the leader then waits for the slowest of a
+/// larger quorum, and more dead leaders can follow each other (`journal/decisions/leader-terms.md`).
+const MAX_VALIDATORS_WITH_SHORT_TERMS: usize = 16;
+
+/// Returns the default parameters for `validator_count` validators that are up to `round_trip_ms` apart.
+pub fn derive_consensus_parameters(
+    round_trip_ms: u32,
+    block_time_ms: u64,
+    validator_count: usize,
+) -> ConsensusParameters {
+    let mut parameters = ConsensusParameters::for_round_trip(round_trip_ms, block_time_ms);
+    if parameters.term_length > 1 && validator_count > MAX_VALIDATORS_WITH_SHORT_TERMS {
+        parameters.term_length = ConsensusParameters::MAX_TERM_LENGTH.min(2 * parameters.term_length);
+    }
+    parameters
+}
+
 /// Returns the network file, with a validated genesis on the newest rules.
 ///
 /// `chain_geneses` follows [`Topology::iter_chains`].
@@ -71,8 +88,8 @@ pub(crate) fn assemble_network_with_rules(
         });
     }
 
-    let mut consensus =
-        ConsensusParameters::for_round_trip(topology.round_trip_ms.unwrap_or(0), topology.block_time_ms);
+    let round_trip_ms = topology.round_trip_ms.unwrap_or(0);
+    let mut consensus = derive_consensus_parameters(round_trip_ms, topology.block_time_ms, placement.validators.len());
     consensus.term_length = topology.term_length.unwrap_or(consensus.term_length);
     let governor_count = topology.governors.len();
     // A relayer has no authority. Its entry only keeps it out of the quota that anonymous peers share.
@@ -183,4 +200,16 @@ pub fn import_allocations(topology: &Topology, directory: &Path) -> Result<Vec<C
         "no chain's allocation holds the native asset, which cannot be issued later, so nobody could pay for gas"
     );
     Ok(chain_geneses)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_many_distant_validators_get_longer_terms() {
+        for (round_trip_ms, validator_count, expected) in [(140, 16, 8), (140, 17, 16), (0, 40, 1), (900, 40, 64)] {
+            assert_eq!(derive_consensus_parameters(round_trip_ms, 50, validator_count).term_length, expected);
+        }
+    }
 }

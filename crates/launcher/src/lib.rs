@@ -42,7 +42,7 @@ pub use config::{
 pub use disk::{DiskEstimate, estimate_disks};
 pub use endpoint::create_endpoint;
 pub use error::NodeError;
-pub use genesis::{PublicKeys, assemble_network, create_network_file, import_allocations};
+pub use genesis::{PublicKeys, assemble_network, create_network_file, derive_consensus_parameters, import_allocations};
 pub use host::{HostDirectory, PreparedNode};
 pub use import::OldChain;
 pub use pid_file::PidFile;

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, ensure};
+use interlane_launcher::derive_consensus_parameters;
 use interlane_launcher::topology::LARGE_STORAGE_GROUP_SIZE;
 use interlane_primitives::limits::MAX_GROUP_MEMBERS;
 use interlane_primitives::{ConsensusParameters, NodeGroup, NodeId, Parameters, Registry, RegistryOperation};
@@ -77,7 +78,7 @@ pub enum MembershipOperation {
         /// The longest round trip between two nodes. It gives the timeouts of validators and sequencers
         #[arg(long, value_name = "MS")]
         round_trip_ms: u32,
-        /// How many consecutive blocks one validator proposes [default: derived from the round trip]
+        /// How many consecutive blocks one validator proposes [default: derived from the round trip and their number]
         #[arg(long, value_name = "BLOCKS")]
         term_length: Option<u32>,
         #[command(flatten)]
@@ -254,14 +255,11 @@ impl MembershipOperation {
             }
             Self::MoveStorage { nodes, group, timing } => draft.move_storage(group, &nodes, timing),
             Self::SetConsensus { round_trip_ms, term_length, timing } => {
-                let derived = ConsensusParameters::for_round_trip(round_trip_ms, genesis.block_time_ms);
+                let validators = registry.get_future_members(NodeGroup::Validators);
+                let derived = derive_consensus_parameters(round_trip_ms, genesis.block_time_ms, validators.len());
                 let term_length = term_length.unwrap_or(derived.term_length);
                 draft.parameters = ConsensusParameters { term_length, ..derived };
-                draft.set_members(
-                    NodeGroup::Validators,
-                    registry.get_future_members(NodeGroup::Validators).into(),
-                    timing,
-                );
+                draft.set_members(NodeGroup::Validators, validators.into(), timing);
                 println!("Each validator will propose {term_length} consecutive blocks.");
                 Ok(())
             }

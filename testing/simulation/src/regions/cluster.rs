@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use interlane_execution::Allocation;
 use interlane_follower::BaseClient;
-use interlane_launcher::{AllocationLoader, NodeSetup, Services, Settings};
+use interlane_launcher::{AllocationLoader, NodeSetup, Services, Settings, derive_consensus_parameters};
 use interlane_network::{Direction, Network};
-use interlane_primitives::{ChainId, ConsensusParameters, Genesis, Height, NodeId, NodeKey, get_fault_tolerance};
+use interlane_primitives::{ChainId, Genesis, Height, NodeId, NodeKey, get_fault_tolerance};
 use interlane_rollup::ChainHandle;
 use interlane_rpc_types::Role;
 use interlane_runtime::simulation::{LinkConfig, START_TIME_MS, Simulation};
@@ -84,7 +84,7 @@ fn create_genesis(hosts: &[Host], round_trip_ms: u32, allocation: &Allocation) -
     (genesis.timestamp_ms, genesis.validators) = (START_TIME_MS, list_ids(Role::Base));
     let (registry, storage_nodes) = (&mut genesis.registry, list_ids(Role::Storage));
     registry.rules.membership.parameters =
-        ConsensusParameters::for_round_trip(round_trip_ms, genesis.parameters.block_time_ms);
+        derive_consensus_parameters(round_trip_ms, genesis.parameters.block_time_ms, genesis.validators.len());
     registry.addresses = hosts.iter().map(|host| (host.key.id(), format!("{}:1", host.name))).collect();
     registry.sequencers = list_ids(Role::Sequencer);
     registry.storage_groups = vec![if storage_nodes.is_empty() { list_ids(Role::Base) } else { storage_nodes }];
