@@ -157,6 +157,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Throughput of one machine](decisions/throughput.md)
 - [Where the main job's time goes](decisions/time-budget.md)
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
+- [The time budget of 40 validators in three regions](decisions/time-budget-regions.md)
 - [The time budget with the state on disk](decisions/time-budget-state-on-disk.md)
 - [Tracing, overrides and local EVMs](decisions/tracing.md)
 - [The CPU cost of a transaction](decisions/transaction-cost.md)

@@ -41,3 +41,5 @@ A socket whose default is BBR selects CUBIC. Linux lets an unprivileged process 
 
 **What remains.** With an MTU of 1,500, slow start delayed a leader's first eight blocks of 35 kB on a new connection by 110 to 230 ms, under either algorithm. Under CUBIC its later terms had no delay, because votes keep the connection from being idle.
 On a path that loses packets, CUBIC transfers a snapshot more slowly than BBR would; that was not measured.
+
+On separate machines, the healthy p50 then fell from about 1,380 to 1,030 ms. The later runs also had LTO and larger machines, so they do not isolate this change.

@@ -43,3 +43,12 @@ The audit was clean.
 | p99, one validator dead | 1,823 | 1,600 |
 
 Terms alone missed both bounds. [Removing crossings from a payment's path](region-latency.md) met them; see also [40 validators](validator-traffic.md).
+
+## Longer terms for many validators
+
+Each change of the leader waits for the slowest of a quorum, and each dead leader's term costs a round trip. With 13 of 40 dead on [separate machines](time-budget-regions.md), blocks came every 67 ms with terms of 8 views, and every 57 with 16.
+
+In the simulator, with the measured syncs and pauses, 19 validators of which 6 were dead had a p99 of about 1,600, 1,445 and 1,440 ms with terms of 8, 16 and 32. Healthy ones were unchanged, and 13 validators gained nothing.
+So the default term doubles with over 16 validators. Then a proposer can censor for 800 ms, 13 in succession for 10.4 s, and sequencers wait 1,000 ms before they blame their leader, instead of 600.
+
+A slow leader's view is now skipped only before its proposal arrives. Within a term the votes precede the view, so a later skip only withheld the votes to finalize.

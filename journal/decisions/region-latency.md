@@ -50,4 +50,4 @@ Real processes on one idle machine of 32 cores without AVX-512 IFMA, built witho
 - Ordering a delivery before its source is final could save an estimated 200 ms. It changes what a reorganization can undo, so it needs a review.
 - Nullifying a dead leader's term in advance could save an estimated 70 ms with one validator dead.
 
-Handovers across regions were not measured.
+[A handover and a slow validator among 40](time-budget-regions.md#a-handover-and-a-slow-validator) were measured later.

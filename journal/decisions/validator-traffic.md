@@ -15,7 +15,7 @@ The smallest cluster that answers it gives each validator two cores of its own: 
 
 In the simulator, at light load, a validator's consensus messages fell from 150 to 19 kB a block and its feeds from 63 to 10. The p50 / p99 fell from 1,042 / 1,254 to 879 / 988 ms.
 
-## Results on separate machines
+## First results on separate machines
 
 `forty-validators.toml` at 30,000 tx/s, on virtual machines with round trips of 80, 100 and 140 ms. The "dead" validators were paused. Each row is one run, in which attestations went to four terms.
 The machines were chosen from a larger set, leaving out those whose hosts withheld the most CPU. The second run was not audited; the first one's audit was clean.
@@ -26,7 +26,7 @@ The machines were chosen from a larger set, leaving out those whose hosts withhe
 | 17, 13, 10 | 1,076 | 1,405, 1,492, 3,738 | 0.14, 0.90 |
 | Required | | 1,400, 1,600, 2,000 | |
 
-**The latency bounds are missed.** The bound of 200 kB for each block holds only while blocks keep their pace.
+**These runs missed the latency bounds**; [later ones](#second-results) met them. The bound of 200 kB for each block held only while blocks kept their pace.
 
 | For each block | 14, 13, 13 | With 13 dead | 17, 13, 10 | With 13 dead |
 |---|---|---|---|---|
@@ -44,12 +44,30 @@ The machines were chosen from a larger set, leaving out those whose hosts withhe
 Three earlier runs were no better. Without the routing of attestations, a validator sent 161 kB on average and up to 250. Four cores each were worse than two, since the hosts then withheld 0.7 to 0.9 on average.
 A run with terms of 16 views says nothing about them: a starved validator was 1,300 blocks behind when the 13 stopped, so the log halted for 10 s.
 
-## Next steps
-
-- Sync only before a vote is sent. That changes the argument for safety after a crash, so it needs a review.
-- Add feeds one at a time after a gap.
-
 ## The second question for separate machines
 
 With [grouped syncs](vote-syncs.md) and probes before feeds, do 40 validators meet their bounds under 30,000 tx/s from HTTP wallets, and where does the time go?
 Wallets need more machines than batches: an earlier run saturated the tunnels of 12 servers. So the smallest cluster has 24 rollup hosts and 18 clients of four cores, and 292 cores in all.
+Wallets saturated those too, so the final runs had 422 cores.
+
+## Second results
+
+After a gap, a follower now asks other validators for their head, and adds feeds only from those that are ahead. So a pause of the log itself adds no feed.
+[The time budget](time-budget-regions.md) has the method and the latencies, which meet the bounds. These are from its run with wallets:
+
+| For each block | Healthy | One dead | 13 dead | `639ee01`, one dead, 200 ms blocks |
+|---|---|---|---|---|
+| Sent by the mean validator (kB) | 102 | 101 | 115 | 841 |
+| By the second highest | 149 | 144 | 157 | 972 |
+| By the highest | **208** | 172 | **202** | 1,329 |
+| The mean validator's CPU time (ms) | 27 | 28 | 28 | 95 |
+
+**One validator exceeds 200 kB.** All clients sent their ledger transactions to it, and it forwards each to the 39 others, which is 57 to 69 kB a block. In a run with batching clients it sent 154, 171 and 244 kB.
+Sending them only to the next proposers, as with attestations, would remove most of that. It was not built: a pool orders a sender's transactions by nonce, and relies on every validator having each of them.
+
+What stands in the way of the goals:
+
+| Goal | Obstacle |
+|---|---|
+| 60 kB a block | Feeds, blocks and votes were 51, 29 and 21 kB in the first results. The first two carry the blocks' content, so they grow with the load |
+| 10 ms of CPU a block | The profile is flat. Ed25519 takes about 5.8 ms and the kernel about 9, so both together exceed the goal. Copying takes 1.4, and the rest is spread thinly |

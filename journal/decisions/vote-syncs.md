@@ -67,3 +67,13 @@ Forty simulated validators in three regions, of which 13 stop; 20 s, seed 1.
 | Measured syncs and pauses, after | 61 | 1,166 | 1,795 |
 
 `regions --validator-count 40 --storage-count 7 --fault dead-third --duration-s 20 --sync-ms 1 --pause-percent 10 --worst-sync-ms 12 --worst-pause-percent 50`
+
+On one set of virtual machines with two cores for each validator, at 30,000 tx/s, one run each. The later build also had [probes before feeds](validator-traffic.md#second-results).
+
+| | Before | After |
+|---|---|---|
+| p50, healthy; with 13 dead (ms) | 1,463; 2,354 | 1,382; 1,802 |
+| Block interval with 13 dead (ms) | 115 | 83 |
+| A validator's CPU for a block, healthy; with 13 dead (ms) | 33; 48 | 30; 34 |
+
+Another model reviewed the change, ran 660 seeds of the simulator and added a test of power losses. It found no violation of safety, and its one minor finding is fixed.
