@@ -39,7 +39,7 @@ Real processes on one idle machine of 32 cores without AVX-512 IFMA, built witho
 | p99, one validator dead | 1,627, 1,713, 1,588 | 1,513, 1,498, 1,395 | 1,600 |
 
 - `five-regions.toml` passed in one run there: the longest stall was 1,007 ms, and the p99 around each region's loss 3,622, 3,640, 3,516, 1,732 and 1,763 ms.
-- A slow validator gave a p99 of 1,526 ms against 1,072, in one run at 6,000 tx/s on a loaded machine, and 1,190 in the simulator. It was not measured at full load.
+- A slow validator gave a p99 of 1,526 ms against 1,072, in one run at 6,000 tx/s on a loaded machine, and 1,190 in the simulator. It was not measured at full load on 32 cores. Two runs on 12 cores of a busy machine saturated them, so they decide nothing: at 15,000 tx/s the p99 was 1,606 ms healthy and 2,493 with the slow validator, and at 30,000 a third of the operations failed.
 - One region is unchanged in the simulator (528 / 554). In one short run each of `failover.toml` at 4,500 tx/s, `639ee01` stalled for 250 ms and this build for 243.
 - Round trips of 200, 250 and 350 ms went from 2,151 / 2,876 to 1,515 / 1,765 in the simulator.
 - A censoring proposer among seven delayed no payment beyond 1,327 ms, and 13 successive ones among 40 none beyond 6.2 s, in the simulator.
