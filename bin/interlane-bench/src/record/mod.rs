@@ -236,6 +236,11 @@ impl Counters {
         self.0.get(name).copied().unwrap_or(0)
     }
 
+    /// Returns the name and the value of each counter.
+    pub fn iter_counts(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.0.iter().map(|(name, &count)| (name.as_str(), count))
+    }
+
     /// Adds the counts of `other`.
     pub fn merge(&mut self, other: Self) {
         other.0.into_iter().for_each(|(name, count)| *self.0.entry(name).or_default() += count);

@@ -3,10 +3,11 @@
 //! A connection is only a socket, without a task or channels, because the generator shares its cores with the nodes.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
+use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io::{self, Write};
 use std::net::{Ipv4Addr, SocketAddr, ToSocketAddrs};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use foldhash::HashMap;
@@ -28,6 +29,9 @@ const HEADERS: &str = "connection: keep-alive\r\ncontent-type: application/json\
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 /// A wallet with more open requests uses further addresses, as a busy service has several machines.
 const MAX_REQUESTS_PER_ADDRESS: usize = 256;
+/// A connection stays open for this long after a response, unless descriptors are short. Node's `fetch` keeps it for 4 s.
+pub(super) const MIN_IDLE_DURATION: Duration = Duration::from_millis(250);
+const MAX_INSERTIONS_PER_STREAM: usize = 8;
 const MAX_HEADER_COUNT: usize = 32;
 const MAX_RESPONSE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 4096;
@@ -79,27 +83,54 @@ type Route = (Ipv4Addr, SocketAddr);
 /// The idle connections, by route and by age.
 #[derive(Default)]
 struct IdleConnections {
-    streams: BTreeMap<(Route, u64), TcpStream>,
-    routes: BTreeMap<u64, Route>,
-    next_sequence: u64,
+    /// Each route's, oldest first, after the time at which it became idle.
+    streams: HashMap<Route, VecDeque<(Instant, TcpStream)>>,
+    stream_count: usize,
+    /// The insertions, oldest first. Those of connections that have been used again are obsolete.
+    insertions: VecDeque<(Instant, Route)>,
 }
 
 impl IdleConnections {
-    fn insert(&mut self, route: Route, stream: TcpStream) {
-        self.streams.insert((route, self.next_sequence), stream);
-        self.routes.insert(self.next_sequence, route);
-        self.next_sequence += 1;
+    fn insert(&mut self, route: Route, stream: TcpStream, now: Instant) {
+        if self.insertions.len() > MAX_INSERTIONS_PER_STREAM * self.stream_count.max(1_024) {
+            let streams = self.streams.iter();
+            let insertions = streams.flat_map(|(&route, streams)| streams.iter().map(move |&(time, _)| (time, route)));
+            self.insertions = insertions.collect();
+            self.insertions.make_contiguous().sort_unstable();
+        }
+        self.streams.entry(route).or_default().push_back((now, stream));
+        self.insertions.push_back((now, route));
+        self.stream_count += 1;
+    }
+
+    fn take_stream(
+        &mut self,
+        route: Route,
+        pop: impl FnOnce(&mut VecDeque<(Instant, TcpStream)>) -> Option<(Instant, TcpStream)>,
+    ) -> Option<TcpStream> {
+        let Entry::Occupied(mut streams) = self.streams.entry(route) else { return None };
+        let (_, stream) = pop(streams.get_mut())?;
+        if streams.get().is_empty() {
+            streams.remove();
+        }
+        self.stream_count -= 1;
+        Some(stream)
     }
 
     fn take_newest(&mut self, route: Route) -> Option<TcpStream> {
-        let (&key, _) = self.streams.range((route, 0)..=(route, u64::MAX)).next_back()?;
-        self.routes.remove(&key.1);
-        self.streams.remove(&key)
+        // A wallet's next request usually follows at once.
+        self.insertions.pop_back_if(|(_, inserted)| *inserted == route);
+        self.take_stream(route, VecDeque::pop_back)
     }
 
-    fn close_oldest(&mut self) -> Option<()> {
-        let (sequence, route) = self.routes.pop_first()?;
-        self.streams.remove(&(route, sequence)).map(drop)
+    /// Closes the oldest connection, if it has been idle since `max_time`.
+    fn close_oldest(&mut self, max_time: Instant) -> Option<()> {
+        loop {
+            let (time, route) = self.insertions.pop_front_if(|(time, _)| *time <= max_time)?;
+            if self.take_stream(route, |streams| streams.pop_front_if(|(idle_time, _)| *idle_time <= time)).is_some() {
+                return Some(());
+            }
+        }
     }
 }
 
@@ -133,7 +164,7 @@ impl ConnectionPool {
     }
 
     pub fn count_connections(&self) -> usize {
-        self.permit_count - self.permits.available_permits() + self.idle.borrow().streams.len()
+        self.permit_count - self.permits.available_permits() + self.idle.borrow().stream_count
     }
 
     /// Sends `body` on an idle connection of `wallet`, or on a new one. Dropping the future closes the connection.
@@ -173,7 +204,7 @@ impl ConnectionPool {
         };
         self.wait_for_link(endpoint, TransferDirection::Receive).await;
         if is_reusable {
-            self.idle.borrow_mut().insert(route, stream);
+            self.idle.borrow_mut().insert(route, stream, Instant::now());
         }
         Ok(response)
     }
@@ -187,7 +218,10 @@ impl ConnectionPool {
     }
 
     async fn open_connection(&self, (local_address, address): Route) -> io::Result<TcpStream> {
-        while self.count_connections() > self.target_count && self.idle.borrow_mut().close_oldest().is_some() {}
+        let now = Instant::now();
+        for (max_count, max_time) in [(self.target_count, now - MIN_IDLE_DURATION), (self.permit_count, now)] {
+            while self.count_connections() > max_count && self.idle.borrow_mut().close_oldest(max_time).is_some() {}
+        }
         self.opened_count.set(self.opened_count.get() + 1);
         connect_from(local_address, address).await
     }

@@ -3,6 +3,7 @@
 //! The wallets run in child processes, because one process may be limited to 20,000 descriptors. The dispatcher still
 //! decides what is sent when, and each result that a wallet reads is checked against the outcome subscriptions.
 
+mod activity;
 mod http;
 mod payment;
 mod protocol;
@@ -25,6 +26,7 @@ use tokio::process::Child;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 
+pub use self::activity::WalletActivity;
 pub use self::protocol::{Command, Origin, Payment, WalletReport};
 use self::protocol::{Routing, Setup};
 pub use self::worker::run_worker;

@@ -62,6 +62,8 @@ pub struct Payment {
 /// What a wallet process has seen since its previous report.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct WalletReport {
+    /// The operation index and the endpoint offset of each payment that is being sent, or could not be prepared.
+    pub attempts: Vec<(usize, usize)>,
     pub admissions: Vec<(usize, Hash)>,
     /// With the error's code and message.
     pub refusals: Vec<(Request, i32, String)>,

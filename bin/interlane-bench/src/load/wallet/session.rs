@@ -119,6 +119,7 @@ impl Session<'_> {
                     continue;
                 }
             };
+            environment.report.borrow_mut().counters.add("wallet_response_bytes", response.body().len() as u64);
             match serde_json::from_slice(response.body()) {
                 Ok(Envelope { result, error: None }) => return Ok(result),
                 Ok(Envelope { error: Some(refusal), .. }) => {

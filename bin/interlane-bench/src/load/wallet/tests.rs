@@ -10,6 +10,7 @@ use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
+use super::http::MIN_IDLE_DURATION;
 use super::protocol::{Origin, Payment, Setup};
 use super::session::{Environment, Session};
 use crate::load::polling::PolledStatus;
@@ -125,6 +126,7 @@ async fn each_wallet_has_its_own_address_and_one_connection_for_each_open_reques
         let call = |byte| open_session(environment, Address::repeat_byte(byte)).call::<Value>("eth_blockNumber", "");
         for wallets in [&[1, 1, 1][..], &[1, 1], &[2], &[3], &[2]] {
             futures::future::try_join_all(wallets.iter().map(|&byte| call(byte))).await.unwrap();
+            tokio::time::sleep(MIN_IDLE_DURATION).await;
         }
         // The last new connection has displaced an idle one of the first wallet.
         assert_eq!(environment.take_report().connection_count, 4);

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::task::{AbortHandle, LocalSet, spawn_local};
@@ -75,8 +75,8 @@ struct Worker {
     environment: Environment,
     /// By operation index: the task that waits for its outcome.
     followers: RefCell<HashMap<usize, AbortHandle>>,
-    /// By operation index: the payments that are not signed yet, each with whether it is being prepared.
-    unsigned: RefCell<HashMap<usize, bool>>,
+    /// The operation indexes of the payments whose preparation has failed.
+    unsigned: RefCell<HashSet<usize>>,
 }
 
 impl Worker {
@@ -100,25 +100,18 @@ impl Worker {
         }
     }
 
-    /// Returns whether this attempt has signed bytes to send. A wallet that still waits for its nonce has none to retry.
+    /// Returns whether this attempt has signed bytes to send. Its retry interval starts then.
     async fn sign_payment(&self, origin: Origin, payment: &Payment) -> bool {
         let index = payment.operation_index;
-        let is_preparing = self.unsigned.borrow().get(&index).copied();
-        match is_preparing {
-            Some(true) => {
-                self.environment.count_event("wallet_retries_before_signing");
-                return false;
-            }
-            None if origin.endpoint_offset > 0 => return true,
-            _ => self.unsigned.borrow_mut().insert(index, true),
-        };
-        let is_signed = self.open_session(origin).prepare_payment(payment).await;
-        let mut unsigned = self.unsigned.borrow_mut();
-        if is_signed {
-            unsigned.remove(&index);
-        } else {
-            unsigned.insert(index, false);
+        let was_signed = origin.endpoint_offset > 0 && !self.unsigned.borrow_mut().remove(&index);
+        let is_signed = was_signed || self.open_session(origin).prepare_payment(payment).await;
+        if !is_signed {
+            self.unsigned.borrow_mut().insert(index);
         }
+        if was_signed {
+            self.environment.count_event("wallet_resends");
+        }
+        self.environment.report.borrow_mut().attempts.push((index, origin.endpoint_offset));
         is_signed
     }
 
