@@ -25,13 +25,18 @@ test("a stall holds a wallet's fill, and gives out the pending nonce within the 
   const readNonce = () => call("eth_getTransactionCount", network.accounts[2].address, "pending");
   context.after(() => signalRole("sequencer", "SIGCONT"));
   signalRole("sequencer", "SIGSTOP");
-  let holdMs = 0;
-  for (let nonce = 0; holdMs < 2_000; nonce++) {
-    assert(nonce < 8 * WINDOW, "no request was held");
-    const [raw, start] = [await account.signTransaction({ ...fields, nonce }), performance.now()];
+  let [holdMs, sentCount] = [0, 0];
+  const startPayment = async (nonce: number) => {
+    const raw = await account.signTransaction({ ...fields, nonce });
+    await call("eth_getTransactionCount", account.address, "pending");
+    await call("eth_sendRawTransaction", raw);
+  };
+  while (holdMs < 2_000) {
+    assert(sentCount < 8 * WINDOW, "no request was held");
+    await Promise.all(Array.from({ length: WINDOW / 4 }, () => startPayment(sentCount++)));
+    const start = performance.now();
     assert.equal(await readNonce(), "0x0");
     holdMs = performance.now() - start;
-    await call("eth_sendRawTransaction", raw);
   }
   assert(holdMs < CLIENT_TIMEOUT_MS, `the nonce was held for ${holdMs} ms`);
 

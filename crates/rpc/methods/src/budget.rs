@@ -29,12 +29,16 @@ pub enum Decision {
 }
 
 /// A token bucket whose costs are the time that they take to refill.
-struct TokenBucket {
+pub(crate) struct TokenBucket {
     full_at: Mutex<Instant>,
 }
 
 impl TokenBucket {
-    fn try_consume(&self, cost: Duration, now: Instant) -> bool {
+    pub fn new(now: Instant) -> Self {
+        Self { full_at: now.into() }
+    }
+
+    pub fn try_consume(&self, cost: Duration, now: Instant) -> bool {
         let mut full_at = self.full_at.lock();
         let next_full_at = now.max(*full_at) + cost;
         let is_available = next_full_at <= now + BURST_DURATION;
@@ -60,7 +64,7 @@ pub struct ClientBudget {
 
 impl ClientBudget {
     pub fn new(config: &Config, now: Instant) -> Self {
-        let [queries, refusals, thread_time] = [now; 3].map(|full_at| TokenBucket { full_at: full_at.into() });
+        let [queries, refusals, thread_time] = [now; 3].map(TokenBucket::new);
         Self {
             query_cost: Duration::from_secs(1) / config.max_queries_per_second.get(),
             queries,

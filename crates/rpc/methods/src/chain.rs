@@ -1,6 +1,7 @@
 //! The server's access to the rollup node, and the limits that keep one chain's queries from starving the others.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicUsize;
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
@@ -15,13 +16,16 @@ use parking_lot::{Mutex, RwLock};
 use tokio::sync::{OnceCell, Semaphore};
 
 use crate::Config;
+use crate::budget::TokenBucket;
 use crate::caller::Caller;
 use crate::error::{Result, RpcError};
 use crate::eth::{Acknowledgements, BlockCache, FilterFiles, Filters, NonceReads, ReceiptLocation, SigningWindow};
 use crate::interlane::{MAX_FORWARDED_DELIVERY_BYTES, RemoteChannel};
 use crate::lookup::SearchCache;
 pub(crate) use crate::query_pool::JobClass;
-use crate::query_pool::{ThreadPermits, acquire_thread, start_query_threads, start_trace_threads};
+use crate::query_pool::{
+    ThreadPermits, acquire_thread, start_estimate_threads, start_query_threads, start_trace_threads,
+};
 use crate::quota::{Permit, Quota, Resource, Usage};
 use crate::view::{HistoryReader, Indexes, View};
 use crate::waiters::Waiters;
@@ -51,7 +55,12 @@ pub struct Node {
     threads: ThreadPermits,
     query_runtime: Runtime,
     trace_runtime: Runtime,
-    waiting_calls: Arc<Quota>,
+    estimate_runtime: Runtime,
+    pub(crate) waiting_calls: Arc<Quota>,
+    /// The unfinished payments in the signing windows of all chains.
+    payment_count: Arc<AtomicUsize>,
+    /// Limits the receipt requests that end early with a null.
+    pub(crate) early_nulls: TokenBucket,
 }
 
 impl Node {
@@ -65,6 +74,7 @@ impl Node {
         Ok(Self {
             query_runtime: start_query_threads(&config)?,
             trace_runtime: start_trace_threads(&config)?,
+            estimate_runtime: start_estimate_threads(&config)?,
             verifier: Verifier::from_light_client(rollup.base_client().light_client().clone()),
             started_at: tokio::time::Instant::now(),
             start_time_ms: runtime.get_unix_time_ms(),
@@ -72,6 +82,8 @@ impl Node {
             rollup,
             threads: ThreadPermits::for_node(&config),
             waiting_calls: Quota::new(Resource::WaitingCalls, config.max_waiting_calls),
+            payment_count: Arc::default(),
+            early_nulls: TokenBucket::new(tokio::time::Instant::now()),
             config,
             searches: SearchCache::default(),
             nonce_reads: NonceReads::restore(transaction_log.take_finalized_reads()),
@@ -138,6 +150,11 @@ impl Node {
         task.abort_on_drop().await.expect("the trace threads never stop, and a panic aborts the process")
     }
 
+    /// Returns whether the payments of any chain's wallets are late.
+    pub fn has_late_payments(&self, now: tokio::time::Instant) -> bool {
+        self.chains.read().values().any(|chain| chain.signing_window().is_limited(now))
+    }
+
     /// Returns the result of [`Chain::get_view`], if the node hosts `chain_id`.
     pub fn find_view(self: &Arc<Self>, chain_id: ChainId) -> Option<Result<View>> {
         Some(self.find_chain(chain_id)?.get_view())
@@ -192,7 +209,11 @@ impl Chain {
             message_waiters: Waiters::default(),
             nonce_waiters: Waiters::default(),
             acknowledgements: Acknowledgements::default(),
-            signing_window: SigningWindow::new(node.rollup.genesis().parameters.finality_wait(), Box::new(is_released)),
+            signing_window: SigningWindow::new(
+                node.rollup.genesis().parameters.finality_wait(),
+                Box::new(is_released),
+                node.payment_count.clone(),
+            ),
             receipt_block_before_start: OnceCell::new(),
             node,
         }))
@@ -276,6 +297,10 @@ impl Chain {
     pub fn remove_expired_entries(&self) {
         self.review_filters();
         self.0.signing_window.remove_expired(Instant::now().into());
+        let (labels, (held_count, payment_count)) =
+            ([("chain", self.id().to_string())], self.0.signing_window.count_wallets());
+        metrics::gauge!("interlane_rpc_held_wallets", &labels).set(held_count as f64);
+        metrics::gauge!("interlane_rpc_unfinished_payments", &labels).set(payment_count as f64);
         let expired = self.0.indexes.recent.write().take_expired(Instant::now());
         drop(expired);
     }
@@ -351,7 +376,11 @@ impl Chain {
             let lease = lease.await?;
             return self.node().runtime.run_blocking(move || lease.run_job(job)).await;
         }
-        let runtime = if class == JobClass::Trace { &self.node().trace_runtime } else { &self.node().query_runtime };
+        let runtime = match class {
+            JobClass::Trace => &self.node().trace_runtime,
+            JobClass::Estimate => &self.node().estimate_runtime,
+            _ => &self.node().query_runtime,
+        };
         let task = runtime.spawn(async move { lease.await?.run_job(job) });
         task.abort_on_drop().await.expect("the query threads never stop, and a panic aborts the process")
     }

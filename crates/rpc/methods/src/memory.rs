@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::channel::oneshot;
@@ -38,6 +39,7 @@ pub struct ConnectionMemory {
     budget: Arc<Quota>,
     counts: Mutex<ByteCounts>,
     drained: Notify,
+    has_open_payment: AtomicBool,
 }
 
 impl ConnectionMemory {
@@ -53,7 +55,18 @@ impl ConnectionMemory {
                 sent_signals: VecDeque::new(),
             }),
             drained: Notify::new(),
+            has_open_payment: false.into(),
         })
+    }
+
+    /// Records that the connection's wallet has started a payment, or has got its receipt.
+    pub fn set_open_payment(&self, is_open: bool) {
+        self.has_open_payment.store(is_open, Ordering::Relaxed);
+    }
+
+    /// Returns whether the connection's wallet is about to send the next request of a payment.
+    pub fn has_open_payment(&self) -> bool {
+        self.has_open_payment.load(Ordering::Relaxed)
     }
 
     pub fn get_client_usage(&self) -> Arc<Usage> {

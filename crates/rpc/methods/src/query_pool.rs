@@ -31,17 +31,19 @@ pub enum JobClass {
     Trace,
     /// Subscriptions whose items are expensive to build.
     BulkStream,
-    /// Subscriptions that report outcomes. They alone run at the normal priority.
+    /// Subscriptions that report outcomes. They run at the normal priority.
     OutcomeStream,
+    /// Gas estimates of clients within their share, also at the normal priority. A busy sender's later nonces wait for each.
+    Estimate,
 }
 
 /// By [`JobClass`].
-pub struct ThreadPermits([Arc<Semaphore>; 5]);
+pub struct ThreadPermits([Arc<Semaphore>; 6]);
 
 impl ThreadPermits {
     fn new(query_count: usize, other_count: usize) -> Self {
         Self(
-            [query_count, other_count, other_count, other_count, other_count]
+            [query_count, other_count, other_count, other_count, other_count, 2 * query_count]
                 .map(|count| Arc::new(Semaphore::new(count))),
         )
     }
@@ -98,8 +100,9 @@ pub(crate) async fn acquire_thread(
     };
     let Some((client, threads)) = client else { return Ok(acquire_shared(class, None, None).await) };
     let permit = threads.acquire_permit(class).await;
-    if class != JobClass::Query || !client.budget.is_heavy(Instant::now()) {
-        return Ok(acquire_shared(class, Some(permit), (class == JobClass::Query).then_some(client)).await);
+    let is_charged = matches!(class, JobClass::Query | JobClass::Estimate);
+    if !is_charged || !client.budget.is_heavy(Instant::now()) {
+        return Ok(acquire_shared(class, Some(permit), is_charged.then_some(client)).await);
     }
     drop(permit);
     let acquire_heavy = async {
@@ -124,6 +127,11 @@ pub(crate) fn start_query_threads(config: &Config) -> io::Result<Runtime> {
 /// Like [`start_query_threads`], for [`JobClass::Trace`].
 pub(crate) fn start_trace_threads(config: &Config) -> io::Result<Runtime> {
     start_threads("trace", config.query_threads.get(), TRACE_NICE_INCREMENT)
+}
+
+/// Like [`start_query_threads`], for [`JobClass::Estimate`] and for those of its jobs whose client has since become heavy.
+pub(crate) fn start_estimate_threads(config: &Config) -> io::Result<Runtime> {
+    start_threads("estimate", 3 * config.query_threads.get(), 0)
 }
 
 fn start_threads(name: &str, lease_count: usize, nice_increment: i32) -> io::Result<Runtime> {

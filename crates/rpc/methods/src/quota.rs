@@ -43,6 +43,11 @@ impl Quota {
         Arc::new(Self { resource, limit, used: 0.into() })
     }
 
+    /// Returns the amount that all clients hold.
+    pub fn count_used(&self) -> usize {
+        self.used.load(Ordering::Relaxed)
+    }
+
     pub fn count_held(&self, usage: &Usage) -> usize {
         usage.0[self.resource as usize].load(Ordering::Relaxed)
     }

@@ -3,7 +3,7 @@
 
 use std::io;
 use std::net::{IpAddr, TcpListener, TcpStream};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use mio::{Events, Interest, Poll, Token};
 
@@ -13,10 +13,11 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// Otherwise a socket is writable only once a third of its buffer of megabytes is free, and a slow reader times out.
 const MAX_UNSENT_SOCKET_BYTES: u32 = 64 << 10;
 
-/// Calls `start_connection` for each connection of the non-blocking `listener`, until the process ends.
+/// Calls `start_connection` for each connection of the non-blocking `listener`, until the process ends. Its third
+/// argument is the time at which the backlog was last empty.
 pub(crate) fn start_acceptor(
     listener: TcpListener,
-    mut start_connection: impl FnMut(TcpStream, IpAddr) + Send + 'static,
+    mut start_connection: impl FnMut(TcpStream, IpAddr, Instant) + Send + 'static,
 ) -> io::Result<()> {
     // The streams inherit both options.
     let socket = socket2::SockRef::from(&listener);
@@ -26,10 +27,14 @@ pub(crate) fn start_acceptor(
     poller.registry().register(&mut listener, Token(0), Interest::READABLE)?;
     let (mut events, mut batch_length) = (Events::with_capacity(1), 0_usize);
     let accept_connections = move || {
+        let mut batch_start = Instant::now();
         loop {
             match listener.accept() {
                 Ok((stream, address)) => {
-                    start_connection(stream.into(), address.ip());
+                    if batch_length == 0 {
+                        batch_start = Instant::now();
+                    }
+                    start_connection(stream.into(), address.ip(), batch_start);
                     batch_length += 1;
                 }
                 Err(error) if error.kind() != io::ErrorKind::WouldBlock => {
@@ -56,7 +61,7 @@ mod tests {
         let (listener, socket) = (TcpListener::bind("127.0.0.1:0").unwrap(), tokio::net::TcpSocket::new_v4().unwrap());
         let (address, (sender, mut streams)) = (listener.local_addr().unwrap(), tokio::sync::mpsc::channel(1));
         listener.set_nonblocking(true).unwrap();
-        start_acceptor(listener, move |stream, _| sender.try_send(stream).unwrap()).unwrap();
+        start_acceptor(listener, move |stream, _, _| sender.try_send(stream).unwrap()).unwrap();
         socket.set_recv_buffer_size(128 << 10).unwrap();
         let mut peer = socket.connect(address).await.unwrap();
         let stream = tokio::net::TcpStream::from_std(streams.recv().await.unwrap()).unwrap();

@@ -27,6 +27,8 @@ const SCANNED_ENTRIES_PER_ATTEMPT: usize = 32;
 /// beyond this many.
 const FREE_SCAN_LENGTH: usize = 512;
 const SCAN_LIFETIME: Duration = Duration::from_millis(250);
+/// See [`ConnectionTable::large_share`].
+const LARGE_SHARE_DIVISOR: usize = 8;
 
 type EntryId = u64;
 
@@ -91,18 +93,20 @@ impl Entries {
     }
 
     /// Returns the newest connection of the client with the most, if that keeps at least as many as `usage` then has.
-    fn find_surplus_victim(&mut self, quota: &Quota, usage: &Usage) -> Option<EntryId> {
+    fn find_surplus_victim(&mut self, quota: &Quota, usage: &Usage, spared_count: usize) -> Option<EntryId> {
         let is_current = |&mut (older_count, id): &mut (usize, EntryId)| {
             self.by_id.get(&id).is_some_and(|entry| quota.count_held(&entry.usage) > older_count)
         };
         while self.surplus_candidates.pop_if(|candidate| !is_current(candidate)).is_some() {}
-        let &(older_count, id) = self.surplus_candidates.last()?;
+        let &(older_count, id) = self.surplus_candidates.last().filter(|candidate| candidate.0 >= spared_count)?;
         (quota.is_within_share(usage, 1) && older_count > quota.count_held(usage)).then_some(id)
     }
 }
 
 pub(crate) struct ConnectionTable {
     quota: Arc<Quota>,
+    /// No connection waits for a client that has this many.
+    large_share: usize,
     entries: Mutex<Entries>,
     /// Whether the last attempt to evict has found no idle connection.
     lacks_idle: AtomicBool,
@@ -120,15 +124,48 @@ pub(crate) struct ConnectionPermit {
 impl ConnectionTable {
     pub fn new(limit: usize) -> Arc<Self> {
         let quota = Quota::new(Resource::Connections, limit);
-        Arc::new(Self { quota, entries: Mutex::default(), lacks_idle: false.into() })
+        Arc::new(Self {
+            quota,
+            large_share: limit / LARGE_SHARE_DIVISOR,
+            entries: Mutex::default(),
+            lacks_idle: false.into(),
+        })
     }
 
     /// Counts the connection with `memory` for that memory's client.
     pub fn acquire_permit(self: &Arc<Self>, memory: &Arc<ConnectionMemory>, now: Instant) -> Result<ConnectionPermit> {
+        self.acquire_permit_sparing(memory, 0, now)
+    }
+
+    /// Like [`Self::acquire_permit`], but evicts an active connection only from a client that has a large share. Returns
+    /// `None` if the caller should wait for a connection to close.
+    pub fn try_acquire_permit(
+        self: &Arc<Self>,
+        memory: &Arc<ConnectionMemory>,
+        now: Instant,
+    ) -> Option<Result<ConnectionPermit>> {
+        let result = self.acquire_permit_sparing(memory, self.large_share, now);
+        let has_large_client = || {
+            let entries = self.entries.lock();
+            let largest = entries.surplus_candidates.last().map_or(0, |&(older_count, _)| older_count);
+            largest.max(self.quota.count_held(&memory.get_client_usage())) >= self.large_share
+        };
+        (result.is_ok() || has_large_client()).then_some(result)
+    }
+
+    /// Evicts none of the oldest `spared_count` connections of a client, unless it is idle.
+    fn acquire_permit_sparing(
+        self: &Arc<Self>,
+        memory: &Arc<ConnectionMemory>,
+        spared_count: usize,
+        now: Instant,
+    ) -> Result<ConnectionPermit> {
         let (usage, eviction) = (memory.get_client_usage(), CancellationToken::new());
         let entries = &mut *self.entries.lock();
-        let permit =
-            self.quota.acquire_permit(&usage).or_else(|error| self.take_permit(entries, &usage, now).ok_or(error))?;
+        let permit = self
+            .quota
+            .acquire_permit(&usage)
+            .or_else(|error| self.take_permit(entries, &usage, spared_count, now).ok_or(error))?;
         entries.last_id += 1;
         let id = entries.last_id;
         entries
@@ -143,7 +180,13 @@ impl ConnectionTable {
     }
 
     /// Evicts a connection, and returns a permit in its place.
-    fn take_permit(&self, entries: &mut Entries, usage: &Arc<Usage>, now: Instant) -> Option<Permit> {
+    fn take_permit(
+        &self,
+        entries: &mut Entries,
+        usage: &Arc<Usage>,
+        spared_count: usize,
+        now: Instant,
+    ) -> Option<Permit> {
         if entries.closing_count >= MAX_CLOSING_CONNECTIONS {
             return None;
         }
@@ -156,7 +199,7 @@ impl ConnectionTable {
         }
         self.lacks_idle.store(victim.is_none(), Ordering::Relaxed);
         let reason = if victim.is_some() { "idle" } else { "share" };
-        let id = victim.or_else(|| entries.find_surplus_victim(&self.quota, usage))?;
+        let id = victim.or_else(|| entries.find_surplus_victim(&self.quota, usage, spared_count))?;
         entries.by_id.remove(&id)?.eviction.cancel();
         entries.closing_count += 1;
         metrics::counter!("interlane_rpc_evicted_connections_total", "reason" => reason).increment(1);
@@ -171,7 +214,7 @@ impl ConnectionPermit {
         if let Err(error) = permit.transfer(usage) {
             // Its request has not reserved any bytes yet, so it would count as idle.
             let own = entries.by_id.remove(&self.id);
-            let taken = self.table.take_permit(entries, usage, now);
+            let taken = self.table.take_permit(entries, usage, 0, now);
             entries.by_id.extend(own.map(|entry| (self.id, entry)));
             *permit = taken.ok_or(error)?;
         }
@@ -231,6 +274,24 @@ mod tests {
         };
         let counts = Vec::from_iter((0..321).map(|_| connect_client()));
         assert_eq!((&counts[..2], counts[60], &counts[319..]), (&[256, 4][..], 4, &[1, 0][..]));
+    }
+
+    #[test]
+    fn a_connection_waits_at_the_limit_unless_a_client_has_a_large_share() {
+        // The first client has 200 or 4 connections, and every other one has 4.
+        for (first_count, expected_wait) in [(200, false), (4, true)] {
+            let (table, mut connections) = (ConnectionTable::new(256), Vec::new());
+            for count in std::iter::once(first_count).chain(vec![4; (320 - first_count) / 4]) {
+                let usage = Arc::default();
+                connections.extend((0..count).map(|_| connect(&table, &usage, Instant::now()).unwrap()));
+            }
+            let memory = ConnectionMemory::new(Quota::new(Resource::BufferedBytes, 0), Arc::default());
+            let result = table.try_acquire_permit(&memory, Instant::now());
+            let evicted_count = connections.iter().filter(|(permit, _)| permit.eviction.is_cancelled()).count();
+            assert_eq!((result.is_none(), evicted_count), (expected_wait, usize::from(!expected_wait)));
+            connections.remove(0);
+            assert!(matches!(table.try_acquire_permit(&memory, Instant::now()), Some(Ok(_))));
+        }
     }
 
     #[test]

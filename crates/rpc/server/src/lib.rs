@@ -54,7 +54,7 @@ use tower::{Layer, ServiceExt, service_fn};
 use tower_http::cors::CorsLayer;
 
 use self::connection::Connection;
-use self::connection_table::ConnectionTable;
+use self::connection_table::{ConnectionPermit, ConnectionTable};
 use self::http::{HttpRequest, HttpResponse};
 use self::proxy::{FORWARDED_HEADER, TrustedProxies};
 use self::refusal::{REFUSAL_TIMEOUT, refuse_request};
@@ -69,6 +69,9 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
+/// Connections over the limit are refused once the listener's backlog has not been empty for this long.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(20);
+const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// An exit waits this long for a client that reads its logs slowly.
 const POLL_FINISH_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -123,8 +126,8 @@ pub async fn start(
     interlane_rpc_methods::interlane::serve_outcome_proofs(&server.router.node);
     interlane_rpc_methods::eth::serve_simulations(&server.router.node);
     let (acceptor, mut index) = (server.clone(), 0);
-    acceptor::start_acceptor(listener.into_std()?, move |stream, address| {
-        acceptor.start_connection(stream, address, index);
+    acceptor::start_acceptor(listener.into_std()?, move |stream, address, backlog_start| {
+        acceptor.start_connection(stream, address, index, backlog_start.into());
         index += 1;
     })?;
     runtime.spawn(server.expire_entries());
@@ -179,15 +182,16 @@ struct Server {
 
 impl Server {
     /// Counts `stream` before it is queued for its thread, so that the limits bound that queue too.
-    fn start_connection(self: &Arc<Self>, stream: TcpStream, address: IpAddr, index: usize) {
-        let (client, now) = (self.clients.get_client(address, &self.router.node.config), Instant::now());
+    fn start_connection(self: &Arc<Self>, stream: TcpStream, address: IpAddr, index: usize, backlog_start: Instant) {
+        let client = self.clients.get_client(address, &self.router.node.config);
         let proxy = self.proxies.contains(address).then_some(address);
         // A proxy's connection counts for nobody until its first request names a client.
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
         let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
-        let thread_index = self.threads.select_thread(index, now.into());
+        let permit = self.wait_for_permit(&memory, backlog_start + MAX_BACKLOG_DURATION);
+        let thread_index = self.threads.select_thread(index, std::time::Instant::now());
         let executor = &self.threads.executors[thread_index];
-        match self.connections.acquire_permit(&memory, now) {
+        match permit {
             Ok(permit) => {
                 let peer = Peer { connection_id: ConnectionId::from(index), client, memory, permit: permit.into() };
                 let (server, route) = (self.clone(), Route { peer, proxy, thread_index });
@@ -198,6 +202,23 @@ impl Server {
                 if let Ok(permit) = self.refused_connections.clone().try_acquire_owned() {
                     executor.spawn(self.clone().refuse_connection(stream, error, permit.into()));
                 }
+            }
+        }
+    }
+
+    /// Counts the connection with `memory`. While late payments fill the table, it blocks until one ends or until `deadline`.
+    ///
+    /// Further wallets then wait in the listener's backlog, at no cost. A refused one would connect to every endpoint,
+    /// for each of its requests and retries (`journal/decisions/wallet-recovery.md`).
+    fn wait_for_permit(&self, memory: &Arc<ConnectionMemory>, deadline: Instant) -> Result<ConnectionPermit, RpcError> {
+        loop {
+            let now = Instant::now();
+            match self.connections.try_acquire_permit(memory, now) {
+                Some(result) => return result,
+                None if now < deadline && self.router.node.has_late_payments(now) => {
+                    std::thread::sleep(PERMIT_POLL_INTERVAL);
+                }
+                None => return self.connections.acquire_permit(memory, now),
             }
         }
     }
@@ -276,7 +297,8 @@ impl Server {
 
     /// Returns whether the response that is ready now should be the last one of its connection.
     fn should_close(&self, route: &Route, usage: &Usage, now: Instant) -> bool {
-        self.threads.record_request(route.thread_index, now.into()) || self.connections.is_short_of_permits(usage)
+        self.threads.record_request(route.thread_index, now.into())
+            || (self.connections.is_short_of_permits(usage) && !route.peer.memory.has_open_payment())
     }
 
     /// Answers the first request of `stream` with `error`.

@@ -14,10 +14,12 @@ use interlane_execution::{
 use interlane_primitives::{ChainId, GATEWAY_ADDRESS, Registry};
 use interlane_rpc_types::ErrorCode;
 use interlane_tracing::{convert_overrides, parse_block_overrides, parse_state_overrides};
+use tokio::time::Instant;
 
 use super::api::Overrides;
 use super::states::SelectedState;
-use crate::chain::Chain;
+use crate::caller::Caller;
+use crate::chain::{Chain, JobClass};
 use crate::error::{Result, RpcError};
 
 /// A call at an older `latest` block gets a new one, if its result depends on the time. It is Ethereum's block interval.
@@ -46,7 +48,7 @@ impl Chain {
         let is_gateway_call = call.to == Some(GATEWAY_ADDRESS);
         let is_outdated = is_outdated_block(block, call.timestamp_ms, base_time_ms)
             && (is_gateway_call || !is_cheap_call(&state, &call));
-        let mut result = self.run_simulation(state.clone(), call.clone(), ChainState::call).await;
+        let mut result = self.run_simulation(state.clone(), call.clone(), JobClass::Query, ChainState::call).await;
         call.timestamp_ms = base_time_ms;
         // An idle chain makes no blocks, so a time lock would otherwise never open for a wallet's simulation.
         let is_changed = |later: Result<_>| match (&result, &later) {
@@ -56,10 +58,11 @@ impl Chain {
             _ => true,
         };
         let overrides = call.overrides.clone();
-        if is_outdated && is_changed(self.run_simulation(state, call, ChainState::call).await) {
+        if is_outdated && is_changed(self.run_simulation(state, call, JobClass::Query, ChainState::call).await) {
             self.wait_for_empty_block(number + 1).await?;
             let (state, call) = self.prepare_call(&request, block, [None, None]).await?;
-            result = self.run_simulation(state, CallRequest { overrides, ..call }, ChainState::call).await;
+            result =
+                self.run_simulation(state, CallRequest { overrides, ..call }, JobClass::Query, ChainState::call).await;
         }
         Ok(result?.into())
     }
@@ -106,14 +109,17 @@ impl Chain {
         if is_newest_block(block) {
             (call.block, call.timestamp_ms) = (CallBlock::Next, self.node().get_base_progress().head_timestamp_ms);
         }
-        Ok(U64::from(self.run_simulation(state, call, ChainState::estimate_gas).await?))
+        let is_heavy = Caller::get_current().client.budget.is_heavy(Instant::now());
+        let class = if is_heavy { JobClass::Query } else { JobClass::Estimate };
+        Ok(U64::from(self.run_simulation(state, call, class, ChainState::estimate_gas).await?))
     }
 
-    /// Runs `simulate` on a query thread, unless it costs less than the switch to one.
+    /// Runs `simulate` on a thread of `class`, unless it costs less than the switch to one.
     async fn run_simulation<T: Send + 'static>(
         &self,
         state: SelectedState,
         call: CallRequest,
+        class: JobClass,
         simulate: fn(&ChainState, &CallRequest, &Registry) -> std::result::Result<T, CallError>,
     ) -> Result<T> {
         let registry = self.node().get_registry();
@@ -126,7 +132,8 @@ impl Chain {
         } else if is_old {
             Box::pin(self.run_trace_job(self.create_limits(), move |_| run())).await
         } else {
-            Box::pin(self.query(move |_| run())).await
+            let _permit = self.reserve_query()?;
+            Box::pin(self.run_job(class, run)).await
         }
     }
 

@@ -36,9 +36,10 @@ fn fill_fees(request: &mut TransactionRequest, fee_cap: u64) {
 impl Chain {
     /// Sets the fields that `request` lacks, and keeps the others.
     pub async fn fill_request(&self, mut request: Box<TransactionRequest>) -> Result<FilledTransaction> {
+        let sender = request.from.unwrap_or_default();
         // First, so that the fees and the estimate are current.
         if request.nonce.is_none() {
-            self.wait_for_signing_window(MAX_FILL_HOLD).await;
+            self.wait_for_signing_window(sender, MAX_FILL_HOLD).await;
         }
         fill_fees(&mut request, self.quote_fees()?.suggested_fee_cap);
         match request.gas {
@@ -47,7 +48,6 @@ impl Chain {
         }
         // After the estimate, which can wait for a thread.
         if request.nonce.is_none() {
-            let sender = request.from.unwrap_or_default();
             let nonce = *request.nonce.insert(self.get_handle()?.wait_for_pending_nonce(sender).await?);
             self.node().nonce_reads.record_read((self.id(), sender, nonce), true);
         }

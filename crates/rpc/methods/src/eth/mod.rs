@@ -206,7 +206,7 @@ impl EthApiServer for Chain {
     async fn get_nonce(&self, address: Address, block: Option<BlockId>) -> RpcResult<U64> {
         let nonce = match block {
             Some(block) if block.is_pending() => {
-                self.wait_for_signing_window(signing_window::MAX_NONCE_HOLD).await;
+                self.wait_for_signing_window(address, signing_window::MAX_NONCE_HOLD).await;
                 self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
             }
             _ => self.read_state_at(block, move |state| state.get_account(address).nonce).await?,

@@ -20,6 +20,12 @@ use crate::view::View;
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// A receipt is held only while its chain makes a block this often, or its transaction is in one.
 const MIN_ORDERING_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A chain is busy once its latest block has this many receipts,
+const MIN_BUSY_RECEIPT_COUNT: u32 = 32;
+/// or once this many calls wait on the node.
+const MIN_BUSY_CALL_COUNT: usize = 128;
+/// The least mean time between the early nulls of a node's busy chains.
+const EARLY_NULL_INTERVAL: Duration = Duration::from_millis(50);
 /// A larger receipt would delay the other clients of a connection thread.
 const MAX_INLINE_BYTES: usize = 32 << 10;
 
@@ -70,6 +76,7 @@ impl Chain {
     pub async fn get_imminent_receipt(&self, hash: Hash) -> Result<Option<String>> {
         let Some(receipt) = self.wait_for_imminent_receipt(hash).await? else { return Ok(None) };
         let caller = Caller::get_current();
+        caller.memory.set_open_payment(false);
         let head = caller.get_head(self.id());
         // The sender's next payment must not take its nonce from the cache.
         if let Some(sent_at) =
@@ -110,8 +117,8 @@ impl Chain {
             .map(Duration::from_millis)
             .map(|wait| if finality_wait < wait { wait } else { Duration::ZERO });
         // A gapped transaction can be replaced at any moment, and viem must have read it by then.
-        let should_wait = !short_wait.max(long_wait).is_zero() && !self.is_gapped(hash);
-        let Some(_permit) = should_wait.then(|| self.reserve_waiting_call().ok()).flatten() else {
+        let is_immediate = short_wait.max(long_wait).is_zero() || (self.is_stuck(hash) && self.allow_early_null());
+        let Some(_permit) = (!is_immediate).then(|| self.reserve_waiting_call().ok()).flatten() else {
             return self.query_in_memory(move |view| find_location(view, hash)).await;
         };
         caller.release_call_permit();
@@ -128,8 +135,14 @@ impl Chain {
                 true => view.find_pending_receipt(hash).is_some(),
                 false => view.is_submitted(hash),
             };
+            // While payments are late, an unknown hash is mostly a late delivery, or was sent to another node.
+            let may_be_late = || {
+                self.node().has_late_payments(Instant::now())
+                    || self.get_handle().is_ok_and(|handle| handle.get_pool_transaction(&hash).is_some())
+            };
+            let ends_early = || !self.get_view().is_ok_and(is_imminent) && (!may_be_late() || self.allow_early_null());
             match result {
-                Ok(None) if deadline < long_deadline && !self.get_view().is_ok_and(is_imminent) => {
+                Ok(None) if deadline < long_deadline && ends_early() => {
                     // It may have been finalized since the search.
                     return self.query_while_waiting(move |view| find_location(view, hash)).await;
                 }
@@ -141,10 +154,29 @@ impl Chain {
         }
     }
 
-    fn is_gapped(&self, hash: Hash) -> bool {
-        let Ok(handle) = self.get_handle() else { return false };
-        let pooled = handle.get_pool_transaction(&hash);
-        pooled.is_some_and(|pooled| handle.get_pending_nonce(pooled.sender).is_ok_and(|next| next < pooled.nonce))
+    fn is_busy(&self) -> bool {
+        self.node().waiting_calls.count_used() >= MIN_BUSY_CALL_COUNT
+            || self.get_view().is_ok_and(|view| view.state.header().receipt_count >= MIN_BUSY_RECEIPT_COUNT)
+    }
+
+    /// Returns whether a call may get a null before its wait has ended, which lets viem look for a replacement.
+    ///
+    /// viem then downloads whole blocks. If all late payments of a busy chain did, that would make them later still.
+    fn allow_early_null(&self) -> bool {
+        !self.is_busy() || self.node().early_nulls.try_consume(EARLY_NULL_INTERVAL, Instant::now())
+    }
+
+    /// Returns whether the pool holds `hash` behind a nonce gap. On a busy chain, a gap after an unfinalized nonce does not
+    /// count, because the concurrent sends of one sender arrive in any order.
+    fn is_stuck(&self, hash: Hash) -> bool {
+        let Some(handle) = self.get_handle().ok().filter(|handle| !handle.pool().is_released(&hash)) else {
+            return false;
+        };
+        let Some(pooled) = handle.get_pool_transaction(&hash) else { return false };
+        let is_finalized =
+            |nonce| handle.get_finalized_state().is_ok_and(|state| nonce <= state.get_account(pooled.sender).nonce);
+        let missing_nonce = handle.get_pending_nonce(pooled.sender);
+        missing_nonce.is_ok_and(|nonce| nonce < pooled.nonce && (!self.is_busy() || is_finalized(nonce)))
     }
 
     /// Returns the receipt with `hash`, if it is finalized by `deadline`. Only the last search's error is returned.

@@ -180,8 +180,11 @@ impl Chain {
             caller.release_call_permit();
         }
         let mut results = handle.pool().submit_for_client(&transactions, options).await;
-        if let [Ok(hash)] = results[..] {
-            self.signing_window().record_send(hash, Instant::now());
+        if let [Ok(hash)] = results[..]
+            && let Some(pooled) = handle.get_pool_transaction(&hash)
+        {
+            caller.memory.set_open_payment(true);
+            self.signing_window().record_send(pooled.sender, hash);
         }
         if waits_for_ordering {
             Box::pin(handle.pool().wait_for_execution(&mut results)).await;
@@ -373,7 +376,7 @@ impl Chain {
         let acceptance =
             self.review_results(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
-            self.signing_window().record_send(acceptance.hash, Instant::now());
+            self.signing_window().record_send(pooled.sender, acceptance.hash);
             self.nonce_waiters().wake((pooled.sender, pooled.compute_next_nonce()), || ());
         }
         Ok(acceptance)
