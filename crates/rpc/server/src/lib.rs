@@ -69,6 +69,8 @@ const EXPIRY_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 /// Connections over the limit that are being told so. Further ones are closed at once.
 const MAX_REFUSED_CONNECTIONS: usize = 256;
+/// A burst of connections has arrived if the listener's backlog has not been empty for this long.
+const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(10);
 /// Connections over the limit are refused once the listener's backlog has not been empty for this long.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(20);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -189,7 +191,9 @@ impl Server {
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
         let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
         let permit = self.wait_for_permit(&memory, backlog_start + MAX_BACKLOG_DURATION);
-        let thread_index = self.threads.select_thread(index, std::time::Instant::now());
+        let now = Instant::now();
+        let has_backlog = || now > backlog_start + MIN_BACKLOG_DURATION || self.router.node.has_late_payments(now);
+        let thread_index = self.threads.select_thread(index, has_backlog, now.into());
         let executor = &self.threads.executors[thread_index];
         match permit {
             Ok(permit) => {

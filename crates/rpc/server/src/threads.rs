@@ -130,10 +130,13 @@ impl ConnectionThreads {
     }
 
     /// Returns the index of the thread for the connection with `connection_index`.
-    pub fn select_thread(&self, connection_index: usize, now: Instant) -> usize {
+    ///
+    /// If `has_backlog`, all threads take turns. Held wallets cause no load until they are all released.
+    pub fn select_thread(&self, connection_index: usize, has_backlog: impl FnOnce() -> bool, now: Instant) -> usize {
         let (count, expiry) = &mut *self.active_count.lock();
         if now >= *expiry {
             let needed_count = (self.iter_loads(now).sum::<f64>() / TARGET_LOAD).ceil() as usize;
+            let needed_count = if has_backlog() { self.meters.len() } else { needed_count };
             (*count, *expiry) = (needed_count.clamp(1, self.meters.len()), now + LOAD_INTERVAL);
         }
         connection_index % *count
@@ -176,7 +179,10 @@ mod tests {
     fn new_connections_use_as_many_threads_as_the_load_needs() {
         for (loads, expected) in [(&[][..], 1), (&[0.4], 1), (&[0.7], 2), (&[0.6, 0.6], 3), (&[1.0, 1.0, 1.0], 4)] {
             let (threads, now) = create_threads(loads);
-            assert_eq!((0..12).map(|index| threads.select_thread(index, now) + 1).max(), Some(expected), "{loads:?}");
+            let count_threads =
+                |has_backlog, now| (0..12).map(|index| threads.select_thread(index, || has_backlog, now) + 1).max();
+            assert_eq!(count_threads(false, now), Some(expected), "{loads:?}");
+            assert_eq!(count_threads(true, now + LOAD_INTERVAL), Some(4), "{loads:?}");
         }
     }
 

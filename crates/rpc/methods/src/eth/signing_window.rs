@@ -240,9 +240,11 @@ impl SigningWindow {
         self.apply_finalized([].iter(), now);
     }
 
-    /// Returns whether payments have recently been late, or wallets held.
+    /// Returns whether payments have recently been late, or have filled the window.
     pub fn is_limited(&self, now: Instant) -> bool {
-        self.state.lock().is_limited(now)
+        let state = &mut *self.state.lock();
+        self.update_window(state, now);
+        state.is_limited(now)
     }
 
     /// Returns the number of held wallets, and of unfinished payments.
