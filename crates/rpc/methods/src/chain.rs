@@ -155,6 +155,13 @@ impl Node {
         self.chains.read().values().any(|chain| chain.signing_window().is_limited(now))
     }
 
+    /// Returns the number of held wallets and of unfinished payments, over all chains.
+    pub fn count_wallets(&self) -> usize {
+        let chains = self.chains.read();
+        let counts = chains.values().map(|chain| chain.signing_window().count_wallets());
+        counts.map(|(held_count, payment_count)| held_count + payment_count).sum()
+    }
+
     /// Returns the result of [`Chain::get_view`], if the node hosts `chain_id`.
     pub fn find_view(self: &Arc<Self>, chain_id: ChainId) -> Option<Result<View>> {
         Some(self.find_chain(chain_id)?.get_view())

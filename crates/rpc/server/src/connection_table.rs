@@ -174,6 +174,11 @@ impl ConnectionTable {
         Ok(ConnectionPermit { table: self.clone(), permit: permit.into(), id, eviction })
     }
 
+    /// Returns whether `count` connections are a large part of the limit.
+    pub fn is_filled_by(&self, count: usize) -> bool {
+        count > 2 * self.large_share
+    }
+
     /// Returns whether a connection of the client with `usage` should close after its answer, to make room for others.
     pub fn is_short_of_permits(&self, usage: &Usage) -> bool {
         self.lacks_idle.load(Ordering::Relaxed) && self.quota.is_nearly_exhausted(usage)

@@ -210,16 +210,17 @@ impl Server {
         }
     }
 
-    /// Counts the connection with `memory`. While late payments fill the table, it blocks until one ends or until `deadline`.
+    /// Counts the connection with `memory`. While wallets' payments fill the table, it blocks until one ends or until `deadline`.
     ///
     /// Further wallets then wait in the listener's backlog, at no cost. A refused one would connect to every endpoint,
-    /// for each of its requests and retries (`journal/decisions/wallet-recovery.md`).
+    /// for each of its requests and retries (`journal/decisions/wallet-recovery.md`). Payments behind a nonce gap do not
+    /// count, because the missing nonce may be in that backlog.
     fn wait_for_permit(&self, memory: &Arc<ConnectionMemory>, deadline: Instant) -> Result<ConnectionPermit, RpcError> {
         loop {
             let now = Instant::now();
             match self.connections.try_acquire_permit(memory, now) {
                 Some(result) => return result,
-                None if now < deadline && self.router.node.has_late_payments(now) => {
+                None if now < deadline && self.connections.is_filled_by(self.router.node.count_wallets()) => {
                     std::thread::sleep(PERMIT_POLL_INTERVAL);
                 }
                 None => return self.connections.acquire_permit(memory, now),
@@ -301,8 +302,9 @@ impl Server {
 
     /// Returns whether the response that is ready now should be the last one of its connection.
     fn should_close(&self, route: &Route, usage: &Usage, now: Instant) -> bool {
-        self.threads.record_request(route.thread_index, now.into())
-            || (self.connections.is_short_of_permits(usage) && !route.peer.memory.has_open_payment())
+        !route.peer.memory.has_open_payment()
+            && (self.threads.record_request(route.thread_index, now.into())
+                || self.connections.is_short_of_permits(usage))
     }
 
     /// Answers the first request of `stream` with `error`.

@@ -77,21 +77,23 @@ impl Response {
     }
 }
 
-/// A wallet's local address, and a node's address.
+/// A wallet's first local address, and a node's address.
 type Route = (Ipv4Addr, SocketAddr);
+/// A connection, after its local address.
+type Stream = (Ipv4Addr, TcpStream);
 
 /// The idle connections, by route and by age.
 #[derive(Default)]
 struct IdleConnections {
     /// Each route's, oldest first, after the time at which it became idle.
-    streams: HashMap<Route, VecDeque<(Instant, TcpStream)>>,
+    streams: HashMap<Route, VecDeque<(Instant, Stream)>>,
     stream_count: usize,
     /// The insertions, oldest first. Those of connections that have been used again are obsolete.
     insertions: VecDeque<(Instant, Route)>,
 }
 
 impl IdleConnections {
-    fn insert(&mut self, route: Route, stream: TcpStream, now: Instant) {
+    fn insert(&mut self, route: Route, stream: Stream, now: Instant) {
         if self.insertions.len() > MAX_INSERTIONS_PER_STREAM * self.stream_count.max(1_024) {
             let streams = self.streams.iter();
             let insertions = streams.flat_map(|(&route, streams)| streams.iter().map(move |&(time, _)| (time, route)));
@@ -106,8 +108,8 @@ impl IdleConnections {
     fn take_stream(
         &mut self,
         route: Route,
-        pop: impl FnOnce(&mut VecDeque<(Instant, TcpStream)>) -> Option<(Instant, TcpStream)>,
-    ) -> Option<TcpStream> {
+        pop: impl FnOnce(&mut VecDeque<(Instant, Stream)>) -> Option<(Instant, Stream)>,
+    ) -> Option<Stream> {
         let Entry::Occupied(mut streams) = self.streams.entry(route) else { return None };
         let (_, stream) = pop(streams.get_mut())?;
         if streams.get().is_empty() {
@@ -117,7 +119,7 @@ impl IdleConnections {
         Some(stream)
     }
 
-    fn take_newest(&mut self, route: Route) -> Option<TcpStream> {
+    fn take_newest(&mut self, route: Route) -> Option<Stream> {
         // A wallet's next request usually follows at once.
         self.insertions.pop_back_if(|(_, inserted)| *inserted == route);
         self.take_stream(route, VecDeque::pop_back)
@@ -182,21 +184,20 @@ impl ConnectionPool {
     async fn send_request(&self, wallet: Address, endpoint: &Endpoint, body: &str) -> io::Result<Response> {
         let mut request = Vec::with_capacity(endpoint.request_prefix.len() + body.len() + 16);
         write!(request, "{}{}\r\n\r\n{body}", endpoint.request_prefix, body.len())?;
-        let lease = AddressLease::acquire(&self.request_counts, wallet);
-        let route = (lease.address, endpoint.address);
+        let route = (derive_address(wallet, 0), endpoint.address);
         self.wait_for_link(endpoint, TransferDirection::Send).await;
-        let (stream, (response, is_reusable)) = loop {
-            let idle = self.idle.borrow_mut().take_newest(route);
-            let is_new = idle.is_none();
+        let (lease, stream, (response, is_reusable)) = loop {
+            let (idle_address, idle) = self.idle.borrow_mut().take_newest(route).unzip();
+            let (lease, is_new) = (AddressLease::acquire(&self.request_counts, wallet, idle_address), idle.is_none());
             let mut stream = match idle {
                 Some(stream) => stream,
                 None => {
                     endpoint.delay.wait_for_trips(2).await;
-                    self.open_connection(route).await?
+                    self.open_connection(lease.address, endpoint.address).await?
                 }
             };
             match exchange_request(&mut stream, &request).await {
-                Ok(response) => break (stream, response),
+                Ok(response) => break (lease, stream, response),
                 Err(error) if is_new => return Err(error),
                 // The node has closed it while it was idle.
                 Err(_) => {}
@@ -204,7 +205,7 @@ impl ConnectionPool {
         };
         self.wait_for_link(endpoint, TransferDirection::Receive).await;
         if is_reusable {
-            self.idle.borrow_mut().insert(route, stream, Instant::now());
+            self.idle.borrow_mut().insert(route, (lease.address, stream), Instant::now());
         }
         Ok(response)
     }
@@ -217,7 +218,7 @@ impl ConnectionPool {
         }
     }
 
-    async fn open_connection(&self, (local_address, address): Route) -> io::Result<TcpStream> {
+    async fn open_connection(&self, local_address: Ipv4Addr, address: SocketAddr) -> io::Result<TcpStream> {
         let now = Instant::now();
         for (max_count, max_time) in [(self.target_count, now - MIN_IDLE_DURATION), (self.permit_count, now)] {
             while self.count_connections() > max_count && self.idle.borrow_mut().close_oldest(max_time).is_some() {}
@@ -225,6 +226,11 @@ impl ConnectionPool {
         self.opened_count.set(self.opened_count.get() + 1);
         connect_from(local_address, address).await
     }
+}
+
+/// Returns the local address of `wallet` at `index`. It is outside the loopback block that nodes listen on.
+fn derive_address(wallet: Address, index: u8) -> Ipv4Addr {
+    Ipv4Addr::new(127, wallet[0] % 254 + 1, wallet[1], wallet[2].wrapping_add(index))
 }
 
 /// The number of open requests of each local address that has any.
@@ -237,12 +243,12 @@ struct AddressLease<'a> {
 }
 
 impl<'a> AddressLease<'a> {
-    /// Selects the first address of `wallet` that is not full. All are outside the loopback block that nodes listen on.
-    fn acquire(request_counts: &'a RequestCounts, wallet: Address) -> Self {
+    /// Selects the `idle_address` of a connection that is used again, or else the first address of `wallet` that is not full.
+    fn acquire(request_counts: &'a RequestCounts, wallet: Address, idle_address: Option<Ipv4Addr>) -> Self {
         let mut counts = request_counts.borrow_mut();
-        let derive_address = |index| Ipv4Addr::new(127, wallet[0] % 254 + 1, wallet[1], wallet[2].wrapping_add(index));
         let has_capacity = |address: &_| counts.get(address).is_none_or(|&count| count < MAX_REQUESTS_PER_ADDRESS);
-        let address = (0..=u8::MAX).map(derive_address).find(has_capacity).unwrap_or(derive_address(0));
+        let find_address = || (0..=u8::MAX).map(|index| derive_address(wallet, index)).find(has_capacity);
+        let address = idle_address.or_else(find_address).unwrap_or(derive_address(wallet, 0));
         *counts.entry(address).or_default() += 1;
         Self { request_counts, address }
     }

@@ -6,6 +6,7 @@
 mod activity;
 mod http;
 mod payment;
+mod preparations;
 mod protocol;
 mod session;
 #[cfg(test)]
