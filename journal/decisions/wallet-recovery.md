@@ -1,0 +1,57 @@
+# Why a pause of 3 s collapsed wallet mode
+
+## Problem
+
+At 80% of wallet mode's highest rate, a pause of 3 s of the busiest operator or of all sequencers started a backlog that lasted as long as the load. Earlier work had [guessed the cause](wallet-cpu.md#what-is-missed) twice.
+So the runner now prints the rate of each request beside its progress, and the experiments also logged the [signing window](signing-window.md) every 200 ms.
+
+The arithmetic leaves no slack. The pause leaves 2.4 s of work, which the spare 20% needs 12 s for. A late payment must therefore cost no more than a prompt one.
+
+## The timeline
+
+`lanvale.toml` at 9,000 payments/s on 12 vCPUs beside compilers, which was about their limit. The sequencers pause from 3 to 6 s.
+
+| Per second | Before | At 10 s | At 20 s |
+|---|---|---|---|
+| Finalized payments | 9,265 | 4,608 | 4,395 |
+| Sends | 8,933 | 13,824 | 20,115 |
+| New connections | 6,982 | 27,176 | over 33,000 |
+| Connections that failed | 0 | 4,128 | 10,947 |
+| Cores of the operators; verifiers; wallets | 4.5; 1.5; 1.9 | 3.8; 2.4; 2.6 | 3.0; 3.2; 2.9 |
+
+Three controls at 7,500 payments/s separated the causes. Uniform senders, which have no nonce gaps, collapsed too. So did a mix without contract calls. **Without resends the backlog was gone after 8 s**, at up to 11,000 payments/s,
+because longer batches are cheaper. So resends were the main loop, and the others only lengthened it.
+
+## The loops
+
+| Loop | Evidence | Where | Change |
+|---|---|---|---|
+| The resend timer ran while a wallet waited for its nonce. A draining queue passes through a wait of 2 s, at which every payment is resent just after its send, so it stays there | The control above. A resend costs a connection, two requests and a second admission | Runner | The interval starts at the send |
+| Above 16,384 connections the runner closed every idle one, also between a send and its receipt request | 18,430 new connections a second for 9,117 payments, during the pause | Runner | A connection stays for 250 ms, and a busy wallet reuses any of its own |
+| The runner's nonces were fixed before the hold. A wallet that waited longer than its sender's next one opened a gap | See the next section | Runner | The first preparation to end takes the lowest nonce |
+| A null receipt makes viem download whole blocks. The node answered null at once behind any gap, and after 1 s of a stall | Without a fault, at 7,500 a second: 230 to 410 lookups and 50 to 100 blocks a second, against under 35 and 10 now. In the pause: 1,750 and 1,243, against 112 and 1 | Node | At most 20 early nulls a second for busy chains, and none for a gap after an unfinalized nonce |
+| The window followed the arrivals, which retries raise, and forgot a wallet after 250 ms | Fills passed at the offered rate throughout a collapse | Node | [It follows the finalized rate](signing-window.md) |
+| At its limit a node refused connections, and closed each after every answer. A wallet then tried every endpoint for every request | The table above | Node | A payment keeps its connection, and new ones wait in the listener's backlog |
+| Held wallets cause no load, so one connection thread got all of them, and then had to serve them alone | 757 to 1,363 unread sockets on that operator, beside idle cores. The window had 3,400 unsent payments and finalized 500 to 1,500 a second | Node | During a backlog all threads take turns |
+| Estimates ran at a low priority, and a busy sender's later nonces waited for each | Up to 334 refused fills a second | Node | Threads of their own at the normal priority. Its gain was not isolated |
+
+The first three are defects of the runner: no wallet resends on a timer that started before it signed, and viem and ethers do not resend at all. They were not the whole cause, as the results show.
+
+## The listener's backlog, and its first failure
+
+The busiest operator must park 43,000 wallets at 24,000 payments/s, and has 18,500 descriptors.
+
+| Option | Verdict |
+|---|---|
+| Refuse, as before | A refused request costs a third of a payment, and goes on to a verifier whose window never sees the send |
+| `Retry-After` | viem honors it, but its `fallback` asks the next endpoint at once. It costs a further connection and request |
+| **Stop accepting** | Built. The kernel queues 4,096 connections and drops further SYNs, which clients repeat each second. That costs the node nothing |
+
+The first version stopped accepting whenever payments were late, and **deadlocked on 32 idle cores**: the busiest rollup finalized 2,000 payments a second with a quarter of the machine idle.
+Repeated SYNs arrive in any order, so a busy sender's lowest nonce waited outside, while its later ones filled the table with receipt requests of 8 s. Now only held wallets and payments without a gap justify the wait.
+A sender that assigns its own nonces can still fill the table in that way, and the node then refuses as before. The wait also ends after 20 s, and does not start beside a client with an eighth of the table.
+
+## Results
+
+With the runner's first two changes, the old node still collapsed at 7,500 payments/s on the 12 vCPUs. So did an early version of the new one, because that rate was then about their limit.
+At 6,000 a second, that version was back under a p99 of 1 s within 10 to 12 s in three of six runs. The machine's speed varied by a third from run to run.
