@@ -267,6 +267,8 @@ pub enum Invariant {
     RootsMatchReexecution,
     /// 8
     FinalResultsPersist,
+    /// 8, by the clocks. It is apart so that a clock error, which causes many of these, cannot hide a loss.
+    NoReportBeforeFinality,
     /// 9
     InvalidSubmissionsMoveNoFunds,
     /// 10

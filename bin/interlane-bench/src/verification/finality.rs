@@ -44,11 +44,13 @@ impl FinalityComparison {
         let index = self.times.0.partition_point(|&(finalized_height, _)| finalized_height < height);
         let problem = match self.times.0.get(index).map(|&(_, time_ms)| time_ms as i64 - report_time_ms) {
             Some(..=0) => return,
-            Some(lead_ms) => format!("at least {lead_ms} ms before height {height} was finalized"),
+            Some(lead_ms) => format!(
+                "at least {lead_ms} ms before height {height} was finalized, unless a client's clock is behind a validator's"
+            ),
             None => format!("and the runner saw no header that finalizes height {height}"),
         };
         violations.add(
-            Invariant::FinalResultsPersist,
+            Invariant::NoReportBeforeFinality,
             format!("block {number} of chain {chain} was reported as final {problem}"),
         );
     }
