@@ -28,3 +28,15 @@ which a mountain range's stored nodes allow for any earlier length.
 A message to another wallet may execute or expire, so neither party's total includes it. Two parties' statements then never count one payment twice.
 
 The supply needs no entries: the escrow is the sum of all chains' sent totals, less the received and the returned ones.
+
+## Measured
+
+`lanvale.toml` at half its rate (15,000 tx/s, 40 rollups, 16 assets, 400,000 wallets), on 12 cores of a shared machine. Eight statements of each kind ran in succession, each timed as a whole command.
+
+| Statement | Creation | Verification | File |
+|---|---|---|---|
+| A wallet, which held nothing | 290 to 366 ms | 19 to 50 ms | 503 to 556 kB |
+| The supply | 315 to 440 ms | 24 to 49 ms | 1.1 to 1.2 MB |
+
+The lead of five blocks is 250 ms of the creation. Every asset's total was equal in all eight statements of the supply, while the escrow varied. The run's cross-rollup p99 was 605 ms; there was no run without statements to compare.
+The supply's file is the larger one, because each chain proves three keys for each asset with paths that share nothing. The full reference load was not measured.

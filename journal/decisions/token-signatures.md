@@ -34,3 +34,13 @@ A recovery costs the 36,000 of this chain's `ECRECOVER`, and counts as computati
 An authorization's nonce is never deleted, so it always pays for a new key. `DOMAIN_SEPARATOR()` costs 4,132 gas, because some callers give it only 5,000.
 
 The emulation must replay a real transaction within that transaction's gas limit, at Ethereum's prices. Decoding the name from seven cold slots to hash it takes 14,700 gas for the reads alone, so nodes show its hash in one slot.
+
+`benches/gas.rs`, with a loop of calls that fail after the recovery, in million gas per second. The machine was shared, and the execution crate was built at optimization level 1.
+
+| Call | Charged | Counted as load |
+|---|---|---|
+| `ECRECOVER` | 1,029 | 2,054 |
+| A token, with a key's signature | 1,173 | 2,251 |
+| A token, with a contract's signature | 1,180 | 2,268 |
+
+So a flood of them buys less time than one of `ECRECOVER`.
