@@ -42,7 +42,8 @@ export class AnswerCheck {
     const { method, params, result, error } = exchange;
     if (error) return this.checkError(error);
     const read = parseStateRead(exchange);
-    if (read) return this.checkValue(read.key, read.block, BigInt(result));
+    if (read)
+      return this.checkValue(read.key, read.block, BigInt(result === "0x" && method === "eth_getCode" ? 0 : result));
     const receipt = chain.receipts.get(params[0]);
     switch (method) {
       case "eth_blockNumber":

@@ -143,6 +143,7 @@ function countOutcomes({ chainIds: [baseChainId] }: Setup, model: Model): Record
   return {
     transactions: model.transactions.size,
     messages: messages.length,
+    delegations: [...model.transactions.values()].filter(({ authorizationList }) => authorizationList).length,
     deposits: executed.filter(({ source }) => source === baseChainId).length,
     withdrawals: executed.filter(({ destination }) => destination === baseChainId).length,
     calls: executed.filter(({ isCall }) => isCall).length,

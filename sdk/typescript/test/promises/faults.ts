@@ -412,6 +412,7 @@ export async function injectFaults(
     if (!(await upgradeNodesInTurn(cluster, rollingUpgrade.areValidatorsLast, scenarios["wipe-one-per-role"]))) return;
     await scenarios["activate-rules"]();
   }
+  load.hasNewestRules = true;
   const archiverKey = schedule.hasObservers ? await startObservers(cluster, settingsPath) : undefined;
   await setHistoryPolicy(cluster, retentionMs, archiverKey);
   if (!(await cluster.waitUntilReady())) return;

@@ -7,6 +7,8 @@ import { GATEWAY, isSend, PAYEE, TARGET_GAS_PER_SECOND, type Exchange, type Setu
 const DOUBLING_MS = 60_000;
 const RELAYER_SHARE_PERCENT = 10n;
 const LOAD_GAS_PER_BYTE = 64;
+const AUTHORIZATION_GAS = 25_000;
+const MAX_DELEGATE_COMPUTATION_GAS = 1_000;
 const MAX_INSTRUCTION_GAS = 1_000;
 /** Covers the rounding of a drain time to milliseconds, and the small changes of the target. */
 const ROUNDING_MS = 2;
@@ -104,10 +106,17 @@ export class FeeCheck {
       const paidGas = Math.min(Number(gas), Math.floor(Number(fee) / baseFee));
       return [paidGas, paidGas + Number(gasLimit)];
     }
-    const { raw = "0x", to, data = "0x" } = this.model.transactions.get(receipt.transactionHash) ?? {};
+    const {
+      raw = "0x",
+      to,
+      data = "0x",
+      authorizationList = [],
+    } = this.model.transactions.get(receipt.transactionHash) ?? {};
     const gasUsed = Number(receipt.gasUsed);
     const feeGas = this.model.sentMessages.get(receipt.transactionHash)?.feeGas ?? 0n;
     const load = Math.max(gasUsed - Number(feeGas), LOAD_GAS_PER_BYTE * size(raw));
+    const authorizationGas = AUTHORIZATION_GAS * authorizationList.length;
+    if (authorizationGas > 0) return [load + authorizationGas, load + authorizationGas + MAX_DELEGATE_COMPUTATION_GAS];
     // The gas that an invalid instruction forfeits is no computation.
     if (to || data.startsWith("0xfe")) return [load, load];
     // The other creations that fail use no storage, and run until their remaining gas pays for no instruction.

@@ -16,7 +16,15 @@ import { privateKeyToAccount, type PrivateKeyAccount } from "viem/accounts";
 import { isPossibleAdmission } from "./admissions.js";
 import type { Cluster } from "./cluster.js";
 import { Random } from "./random.js";
-import { ERROR_CODES, FILLED_SLOT_COUNT, GATEWAY, GATEWAY_ABI, HIGHEST_PRIORITY_FEE, type Endpoint } from "./record.js";
+import {
+  AUTHORITY_KEY,
+  ERROR_CODES,
+  FILLED_SLOT_COUNT,
+  GATEWAY,
+  GATEWAY_ABI,
+  HIGHEST_PRIORITY_FEE,
+  type Endpoint,
+} from "./record.js";
 import type { Recorder, Request } from "./recorder.js";
 
 const SENDERS_PER_CHAIN = 6;
@@ -25,6 +33,7 @@ const RESIGNING_ACCOUNT_INDEX = SENDERS_PER_CHAIN + 2;
 const FIRST_BIDDER_INDEX = SENDERS_PER_CHAIN + 3;
 const LOW_BIDDER_INDEX = FIRST_BIDDER_INDEX + 4;
 const REFERENCE_PAYER_INDEX = LOW_BIDDER_INDEX + 1;
+const SPONSOR_INDEX = REFERENCE_PAYER_INDEX + 1;
 /** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
 const FEE_CAP_FACTOR = 16n;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
@@ -49,6 +58,8 @@ type Submission = { variants: Hex[]; acceptor?: { endpoint: Endpoint; poolLossCo
 
 export class Load {
   isStopping = false;
+  hasNewestRules = false;
+  readonly authority = privateKeyToAccount(AUTHORITY_KEY);
   /** Transactions with a receipt, by chain id. */
   readonly confirmed = new Map<number, { raw: Hex; hash: Hex }[]>();
   /** Transactions whose nonce went to another one, by chain id. */
@@ -97,7 +108,15 @@ export class Load {
     const resigningSenders = this.cluster.chainIds.map((chainId) => this.runResigningSender(chainId));
     const lowBidders = this.cluster.chainIds.map((chainId) => this.runLowBidder(chainId));
     const referencePayers = this.cluster.chainIds.map((chainId) => this.runReferencePayer(chainId));
-    await Promise.all([...senders, ...resigningSenders, ...lowBidders, ...referencePayers, this.repeatDeliveries()]);
+    const sponsors = this.cluster.chainIds.slice(1).map((chainId) => this.runSponsor(chainId));
+    await Promise.all([
+      ...senders,
+      ...resigningSenders,
+      ...lowBidders,
+      ...referencePayers,
+      ...sponsors,
+      this.repeatDeliveries(),
+    ]);
   }
 
   /** Calls `injectFault` as soon as a batch is answered. If the answer means that it is ordered, it is never resent. */
@@ -365,6 +384,24 @@ export class Load {
     for (let nonce = 0; !this.isStopping; nonce++) {
       const raw = await this.signCall(account, chainId, nonce, createCall());
       await this.waitForReceipt(chainId, { variants: [raw] }, random);
+    }
+  }
+
+  /** Sets and clears the authority's delegation, also with used and future nonces, and calls the authority each time. */
+  private async runSponsor(chainId: number) {
+    const random = new Random(`${this.seed}/sponsor/${chainId}`);
+    const account = privateKeyToAccount(this.cluster.network.accounts[SPONSOR_INDEX].privateKey);
+    while (!this.hasNewestRules && !this.isStopping) await sleep(200);
+    for (let nonce = 0, authorityNonce = 0; !this.isStopping; nonce++) {
+      const authorizationList = [];
+      for (let count = random.drawInteger(1, 3); count > 0; count--) {
+        const address = random.pickItem([...this.contracts, zeroAddress]);
+        const signedNonce = Math.max(0, authorityNonce + random.pickItem([0, 0, 0, -1, 1]));
+        authorizationList.push(await this.authority.signAuthorization({ address, chainId, nonce: signedNonce }));
+        if (signedNonce === authorityNonce) authorityNonce++;
+      }
+      const call = { to: this.authority.address, data: "0x01" as const, authorizationList };
+      await this.waitForReceipt(chainId, { variants: [await this.signCall(account, chainId, nonce, call)] }, random);
     }
   }
 

@@ -14,6 +14,7 @@ import {
   zeroAddress,
   zeroHash,
   type Hex,
+  type SignedAuthorizationList,
 } from "viem";
 import { computeFeeGas } from "./fees.js";
 import {
@@ -42,7 +43,7 @@ export const CHECKS = {
   outcome: "P4: a message executes or is refunded, never both",
   deadline: "P4: a message executes before its deadline, and expires only after it",
   supply: "P5: real balances add up to the initial supply",
-  balance: "P5: each balance, nonce and storage value equals the replay",
+  balance: "P5: each balance, nonce, code and storage value equals the replay",
   finality: "P6: a final answer never changes",
   omission: "P6: a final item is never answered with null or left out",
   durability: "P6: in the end every endpoint serves every final block",
@@ -56,6 +57,7 @@ export const CHECKS = {
   fee: "a sender pays the effective gas price within its cap, and a message's fee as gas",
   reward: "a relayer earns a message's share exactly or not at all, and at most once",
   reference: "a reference pays at most once and only before its expiry, and payment logs equal what was signed",
+  delegation: "a call runs the delegate of the last authorization with the wallet's nonce",
   trace: "a trace has its receipt's gas and result",
   audit: "the audits of the network and of the archive pass, and the archive has every outcome",
   coverage: "the run exercised every outcome and endpoint",
@@ -89,6 +91,7 @@ export function parseStateRead({ method, params }: Exchange): { key: string; blo
   if (method === "eth_getBalance") return { key: `${params[0]}/${zeroAddress}`, block };
   if (method === "eth_call") return { key: `0x${params[0].data.slice(-40)}/${params[0].to}`, block };
   if (method === "eth_getTransactionCount") return { key: `${params[0]}/nonce`, block };
+  if (method === "eth_getCode") return { key: `${params[0]}/code`, block };
   if (method === "eth_getStorageAt") return { key: `${params[0]}/slot-0`, block };
 }
 
@@ -364,6 +367,8 @@ export class Model {
     if (gasUsed > gas! || (!data && gasUsed !== 21_000n))
       this.report("fee", `transaction ${hash} used ${gasUsed} gas, expected ${data ? `at most ${gas}` : 21_000}`);
     transferValue(miner, zeroAddress, gasUsed * price);
+    if (transaction.authorizationList)
+      return this.applyAuthorizations(chain, number, receipt, transaction.authorizationList);
     if (receipt.status !== "0x1") return;
     if (to === GATEWAY) {
       for (const { destination, recipient, asset, amount } of decodePayments(data))
@@ -377,6 +382,28 @@ export class Model {
       const [recipient, amount] = decodeFunctionData({ abi: erc20Abi, data }).args as [Hex, bigint];
       transferValue(recipient, to, amount);
     }
+  }
+
+  /** The transaction calls the signer of its authorizations, which stay in effect even if that call reverts. */
+  private applyAuthorizations(
+    chain: ChainModel,
+    number: number,
+    receipt: any,
+    authorizations: SignedAuthorizationList,
+  ) {
+    const { to: authority, transactionHash, status } = receipt;
+    const readValue = (name: string) => chain.getValues(`${authority}/${name}`, number, number)[0];
+    const encodeCode = (delegate: Hex) => (delegate === zeroAddress ? 0n : BigInt(`0xef0100${delegate.slice(2)}`));
+    for (const { address, nonce } of authorizations) {
+      if (BigInt(nonce) !== readValue("nonce")) continue;
+      chain.addValue(`${authority}/nonce`, number, 1n);
+      chain.addValue(`${authority}/code`, number, encodeCode(address) - readValue("code"));
+    }
+    const isAccepted = readValue("code") === encodeCode(chain.acceptingContract!);
+    if (isAccepted) chain.addValue(`${authority}/slot-0`, number, 1n);
+    const expected = isAccepted || readValue("code") === 0n ? "0x1" : "0x0";
+    if (status !== expected)
+      this.report("delegation", `transaction ${transactionHash} has status ${status}, expected ${expected}`);
   }
 
   private applyEvent(chain: ChainModel, blockNumber: number, event: GatewayEvent) {

@@ -122,6 +122,14 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
         Object.assign(exchange, { result: undefined, error: { code: ERROR_CODES.pruned, message: "pruned" } });
     },
   ],
+  [
+    "delegation",
+    "every sponsored call succeeds",
+    (record) => {
+      for (const { result } of record.selectExchanges("eth_getBlockReceipts"))
+        for (const receipt of result) if (receipt.type === "0x4") receipt.status = "0x1";
+    },
+  ],
   ["origin", "an unsent message executes", (record) => (record.selectLog("MessageExecuted").log.topics[1] = zeroHash)],
   ["once", "a message executes twice", (record) => record.repeatLog("MessageExecuted")],
   ["once", "a refund is paid twice", (record) => record.repeatLog("MessageRefunded")],

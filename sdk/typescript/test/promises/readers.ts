@@ -269,6 +269,15 @@ export class ChainReader {
         ],
         [random.pickItem(["eth_coinbase", "eth_baseFee"])],
       ]);
+      if (random.drawBoolean(30)) {
+        const authority = this.load.authority.address.toLowerCase();
+        const block = random.pickItem(["latest", toHex(number), toHex(this.recordedNumber)]);
+        void this.recorder.sendBatch(endpoint, [
+          ["eth_getCode", authority, block],
+          ["eth_getTransactionCount", authority, block],
+          ["eth_getStorageAt", authority, "0x0", block],
+        ]);
+      }
       if (random.drawBoolean(20)) {
         void this.recorder.sendRequest(endpoint, "interlane_waitForOutcome", hash, { timeoutMs: 0 });
         void this.recorder.sendRequest(endpoint, "debug_traceTransaction", hash, { tracer: "callTracer" });

@@ -45,6 +45,8 @@ export const PAYEE = "0x00000000000000000000000000000000000a11ce";
 export const TARGET_GAS_PER_SECOND = 1_000_000_000;
 /** A recipient's constructor sets the storage slots from 1 to this one to their own numbers. Slot 0 counts calls. */
 export const FILLED_SLOT_COUNT = 512;
+/** The key of a wallet without funds, which only signs authorizations. */
+export const AUTHORITY_KEY = `0x${"77".repeat(32)}` as const;
 
 /** The read replica that replays the archive, and so has every block. */
 export const ARCHIVE_REPLICA = "archive-replica";
