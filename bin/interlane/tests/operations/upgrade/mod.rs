@@ -284,6 +284,8 @@ async fn check_rebuild(archive_name: &str) {
         })
         .await;
     }
+    // The devnet writes this file once every node is ready, which can follow their first answers.
+    wait_until(async || workspace.get_path("devnet/network.json").metadata().map_err(|error| error.to_string())).await;
     release.check_progress().await;
 }
 

@@ -194,6 +194,16 @@ fn a_node_serves_but_is_unready_while_briefly_silent_peers_have_history_below_th
 }
 
 #[test]
+fn nodes_that_are_rebuilt_together_do_not_wait_for_each_others_copies() {
+    run_with_history_below_floor(async |mut cluster, _| {
+        let started_at = cluster.simulation.runtime().now();
+        cluster.rebuild_hosts(&ROLLUP_HOSTS).await;
+        let duration = cluster.simulation.runtime().now() - started_at;
+        assert!(duration < Duration::from_secs(5), "{duration:?}");
+    });
+}
+
+#[test]
 fn peers_that_stay_silent_do_not_keep_a_node_unready_and_are_asked_again() {
     run_with_history_below_floor(async |mut cluster, expected| {
         withhold_blocks(&cluster, TIMEOUT);

@@ -120,20 +120,16 @@ impl Backfill {
         let (mut retry_delay, mut progressed_at) = (COPY_RETRY_DELAYS.0, self.node.runtime.now());
         loop {
             let (started_at, previous_earliest) = (self.node.runtime.now(), self.history.get_earliest_number());
-            let (is_sufficient, is_final) = self.copy_from_peers().await.unwrap_or_else(|error| {
+            let (mut reached, is_final) = self.copy_from_peers().await.unwrap_or_else(|error| {
                 warn!(chain = %self.history.chain_id(), %error, "failed to copy older history");
-                (false, false)
+                (CopyState::Insufficient, false)
             });
             if self.history.get_earliest_number() < previous_earliest {
                 (retry_delay, progressed_at) = (COPY_RETRY_DELAYS.0, self.node.runtime.now());
             }
-            let reached = if is_sufficient {
-                CopyState::Sufficient
-            } else if is_final || started_at > progressed_at + STALLED_COPY_TIMEOUT {
-                CopyState::Exhausted
-            } else {
-                CopyState::Insufficient
-            };
+            if started_at > progressed_at + STALLED_COPY_TIMEOUT {
+                reached = reached.max(CopyState::Exhausted);
+            }
             state.send_modify(|state| *state = reached.max(*state));
             if reached >= CopyState::Exhausted {
                 self.driver.chain.record_history_copy(import_count);
@@ -146,10 +142,10 @@ impl Backfill {
         }
     }
 
-    /// Copies all that the peers supply now. Returns whether no replay, and whether no later attempt, could add to that.
-    async fn copy_from_peers(&self) -> Result<(bool, bool), HistoryError> {
+    /// Copies all that the peers supply now. Also returns whether no later attempt could add to that.
+    async fn copy_from_peers(&self) -> Result<(CopyState, bool), HistoryError> {
         if self.history.is_complete() {
-            return Ok((true, true));
+            return Ok((CopyState::Sufficient, true));
         }
         while self.node.base.check_feed().is_err() {
             self.node.runtime.sleep(RETRY_DELAY).await;
@@ -169,10 +165,16 @@ impl Backfill {
         statuses.retain(|peer, _| blocks.contains(peer) && entries.contains(peer));
         let is_complete = |peer: &&NodeId| statuses.get(peer) == Some(&HistoryStatus::Complete);
         let (verifiers, credible_count) = self.list_verifiers();
-        let is_sufficient = verifiers.iter().filter(is_complete).count() >= credible_count;
+        let reached = if verifiers.iter().filter(is_complete).count() >= credible_count {
+            CopyState::Sufficient
+        } else if statuses.len() == peers.len() {
+            CopyState::Exhausted
+        } else {
+            CopyState::Insufficient
+        };
         let is_final =
             peers.iter().all(|peer| statuses.get(peer).is_some_and(|&status| status != HistoryStatus::Backfilling));
-        Ok(if self.history.is_complete() { (true, true) } else { (is_sufficient, is_final) })
+        Ok(if self.history.is_complete() { (CopyState::Sufficient, true) } else { (reached, is_final) })
     }
 
     async fn fetch_statuses(&self, peers: &[NodeId]) -> BTreeMap<NodeId, HistoryStatus> {
