@@ -4,7 +4,10 @@ use interlane_execution::{AuthorizationList, UnsignedTransaction, Wallet};
 use interlane_primitives::{Amount, FeeParameters};
 
 use super::capacity::{FORCED_CHAIN_DIVISOR, MAX_DELEGATED_SIGNATURES};
+use super::insertion::{MAX_NONCE_GAP, MAX_TEMPORARY_GAP};
 use super::*;
+use crate::window::Allowance;
+use crate::{AdmissionError, Overload};
 
 const SENDER: Address = Address::repeat_byte(7);
 const TIMEOUT: Duration = Duration::from_secs(1);
