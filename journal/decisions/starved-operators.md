@@ -53,3 +53,5 @@ predecessor then executes through a verifier, and only the operator's own execut
 batcher call's timeout of 300 ms, after which the node sends its whole pool again. A node that gives up its clients should first hand
 everything that it has acknowledged to a verifier, as a read replica does, and pause execution until it has. Forwarding all later transactions too
 would serve clients with one URL, which no refusal can.
+
+That was [built, and did not change this workload's result](offloading.md).
