@@ -48,6 +48,7 @@ use interlane_rpc_methods::memory::ConnectionMemory;
 use interlane_rpc_methods::quota::{Quota, RESERVE_DIVISOR, Resource, Usage};
 use interlane_runtime::{Directory, Listener, Runtime};
 use jsonrpsee::core::server::ConnectionId;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 use tower::{Layer, ServiceExt, service_fn};
@@ -73,6 +74,8 @@ const MAX_REFUSED_CONNECTIONS: usize = 256;
 const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(10);
 /// Connections over the limit are refused once the listener's backlog has not been empty for this long.
 const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(20);
+/// A wallet has its connection before its first request is read, and until its receipt is written.
+const WALLET_COUNT_LAG: Duration = Duration::from_secs(1);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// An exit waits this long for a client that reads its logs slowly.
 const POLL_FINISH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -120,6 +123,7 @@ pub async fn start(
         clients: Clients::default(),
         threads: ConnectionThreads::start(&config)?,
         connections: ConnectionTable::new(compute_connection_limit(&config)),
+        filled_by_wallets_at: Mutex::default(),
         refused_connections: Arc::new(Semaphore::new(MAX_REFUSED_CONNECTIONS)),
         memory_budget: Quota::new(Resource::BufferedBytes, config.max_buffered_bytes),
         router: Router::new(Node::new(runtime.clone(), rollup, transaction_log, filter_files, config)?),
@@ -178,6 +182,8 @@ struct Server {
     clients: Clients,
     threads: ConnectionThreads,
     connections: Arc<ConnectionTable>,
+    /// When wallets were last seen to fill `connections`.
+    filled_by_wallets_at: Mutex<Option<Instant>>,
     refused_connections: Arc<Semaphore>,
     memory_budget: Arc<Quota>,
 }
@@ -190,7 +196,7 @@ impl Server {
         // A proxy's connection counts for nobody until its first request names a client.
         let usage = if proxy.is_some() { Arc::default() } else { client.usage.clone() };
         let memory = ConnectionMemory::new(self.memory_budget.clone(), usage);
-        let permit = self.wait_for_permit(&memory, backlog_start + MAX_BACKLOG_DURATION);
+        let permit = self.wait_for_permit(&memory, backlog_start);
         let now = Instant::now();
         let has_backlog = || now > backlog_start + MIN_BACKLOG_DURATION || self.router.node.has_late_payments(now);
         let thread_index = self.threads.select_thread(index, has_backlog, now.into());
@@ -210,22 +216,35 @@ impl Server {
         }
     }
 
-    /// Counts the connection with `memory`. While wallets' payments fill the table, it blocks until one ends or until `deadline`.
+    /// Counts the connection with `memory`. While wallets' payments fill the table, it blocks until one ends.
     ///
     /// Further wallets then wait in the listener's backlog, at no cost. A refused one would connect to every endpoint,
     /// for each of its requests and retries (`journal/decisions/wallet-recovery.md`). Payments behind a nonce gap do not
     /// count, because the missing nonce may be in that backlog.
-    fn wait_for_permit(&self, memory: &Arc<ConnectionMemory>, deadline: Instant) -> Result<ConnectionPermit, RpcError> {
+    fn wait_for_permit(
+        &self,
+        memory: &Arc<ConnectionMemory>,
+        backlog_start: Instant,
+    ) -> Result<ConnectionPermit, RpcError> {
         loop {
             let now = Instant::now();
-            match self.connections.try_acquire_permit(memory, now) {
-                Some(result) => return result,
-                None if now < deadline && self.connections.is_filled_by(self.router.node.count_wallets()) => {
-                    std::thread::sleep(PERMIT_POLL_INTERVAL);
-                }
-                None => return self.connections.acquire_permit(memory, now),
+            if let Some(result) = self.connections.try_acquire_permit(memory, now) {
+                return result;
             }
+            if now > backlog_start + MAX_BACKLOG_DURATION || !self.is_filled_by_wallets(backlog_start, now) {
+                return self.connections.acquire_permit(memory, now);
+            }
+            std::thread::sleep(PERMIT_POLL_INTERVAL);
         }
+    }
+
+    fn is_filled_by_wallets(&self, backlog_start: Instant, now: Instant) -> bool {
+        let (node, mut filled_at) = (&self.router.node, self.filled_by_wallets_at.lock());
+        if self.connections.is_filled_by(node.count_wallets()) {
+            *filled_at = Some(now);
+        }
+        filled_at.is_some_and(|time| now < time + WALLET_COUNT_LAG)
+            || (now < backlog_start + WALLET_COUNT_LAG && node.has_late_payments(now))
     }
 
     async fn serve_connection(&self, stream: TcpStream, route: &Route) {

@@ -2,7 +2,7 @@
 
 use alloy_consensus::{TxEnvelope, TxType};
 use alloy_eips::eip2718::Encodable2718;
-use alloy_primitives::{Bytes, Signature, TxKind, U256};
+use alloy_primitives::{Address, Bytes, Signature, TxKind, U256};
 use alloy_rpc_types_eth::TransactionRequest;
 use interlane_rpc_types::ErrorCode;
 use serde::Serialize;
@@ -35,12 +35,20 @@ fn fill_fees(request: &mut TransactionRequest, fee_cap: u64) {
 
 impl Chain {
     /// Sets the fields that `request` lacks, and keeps the others.
-    pub async fn fill_request(&self, mut request: Box<TransactionRequest>) -> Result<FilledTransaction> {
-        let sender = request.from.unwrap_or_default();
+    pub async fn fill_request(&self, request: Box<TransactionRequest>) -> Result<FilledTransaction> {
+        let (sender, needs_nonce) = (request.from.unwrap_or_default(), request.nonce.is_none());
         // First, so that the fees and the estimate are current.
-        if request.nonce.is_none() {
+        if needs_nonce {
             self.wait_for_signing_window(sender, MAX_FILL_HOLD).await;
         }
+        let result = self.fill_fields(request, sender).await;
+        if needs_nonce && result.is_err() {
+            self.signing_window().cancel_payment(sender);
+        }
+        result
+    }
+
+    async fn fill_fields(&self, mut request: Box<TransactionRequest>, sender: Address) -> Result<FilledTransaction> {
         fill_fees(&mut request, self.quote_fees()?.suggested_fee_cap);
         match request.gas {
             Some(_) => drop(convert_request(&request, self.id())?),

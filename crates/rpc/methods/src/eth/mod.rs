@@ -207,7 +207,8 @@ impl EthApiServer for Chain {
         let nonce = match block {
             Some(block) if block.is_pending() => {
                 self.wait_for_signing_window(address, signing_window::MAX_NONCE_HOLD).await;
-                self.get_handle()?.wait_for_pending_nonce(address).await.map_err(RpcError::from)?
+                let result = self.get_handle()?.wait_for_pending_nonce(address).await;
+                result.inspect_err(|_| self.signing_window().cancel_payment(address)).map_err(RpcError::from)?
             }
             _ => self.read_state_at(block, move |state| state.get_account(address).nonce).await?,
         };

@@ -70,13 +70,22 @@ impl Payments {
         self.signing_count += 1;
     }
 
+    /// Removes the oldest unsent payment of `sender`, and returns its time.
+    fn take_unsent(&mut self, sender: Address) -> Option<Instant> {
+        let Entry::Occupied(mut times) = self.signing.entry(sender) else { return None };
+        let time = times.get_mut().pop_front().expect("`signing` has no empty entry");
+        self.signing_count -= 1;
+        if times.get().is_empty() {
+            times.remove();
+        }
+        Some(time)
+    }
+
     fn record_send(&mut self, sender: Address, hash: Hash) {
-        if let (Entry::Occupied(mut times), Entry::Vacant(sent)) = (self.signing.entry(sender), self.sent.entry(hash)) {
-            sent.insert(times.get_mut().pop_front().expect("`signing` has no empty entry"));
-            self.signing_count -= 1;
-            if times.get().is_empty() {
-                times.remove();
-            }
+        if !self.sent.contains_key(&hash)
+            && let Some(time) = self.take_unsent(sender)
+        {
+            self.sent.insert(hash, time);
         }
     }
 
@@ -224,6 +233,11 @@ impl SigningWindow {
         self.state.lock().payments.record_send(sender, hash);
     }
 
+    /// Ends an unsent payment of `sender`, which has got an error instead of a nonce.
+    pub(super) fn cancel_payment(&self, sender: Address) {
+        self.state.lock().payments.take_unsent(sender);
+    }
+
     pub fn apply_finalized<'a>(&self, hashes: impl Iterator<Item = &'a Hash>, now: Instant) {
         let state = &mut *self.state.lock();
         if !state.payments.sent.is_empty() {
@@ -364,6 +378,8 @@ mod tests {
             window.record_send(Address::ZERO, Hash::ZERO);
             let is_free = |_: &_| window.add_wallet(Address::ZERO, start + Duration::from_secs(1)).is_none();
             assert_eq!((1..1_000).take_while(is_free).last(), Some(expected - 1));
+            window.cancel_payment(Address::ZERO);
+            assert_eq!((1..1_000).take_while(is_free).count(), 1);
         }
     }
 
