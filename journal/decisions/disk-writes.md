@@ -31,7 +31,7 @@ Bytes for each transaction, over all nodes. Four storage nodes hold a batch, and
 
 So the 4 kB were not new: `639ee01` wrote nearly as much. The state on disk had only replaced the writes of the key-value store by more.
 
-The device gets about 1,550 flushes a second. A payment waits for those of the transaction log (280 a second), of batches (190), of the vote journal (330), the vote mark (160) and the block cache (290). The log's
+"After" was measured with the low priority below, which changes no byte. The device gets about 1,550 flushes a second. A payment waits for those of the transaction log (280 a second), of batches (190), of the vote journal (330), the vote mark (160) and the block cache (290). The log's
 archive has 320 more, and all checkpoints and merges together about 110.
 
 ## Two causes
@@ -83,3 +83,39 @@ under locks that hashing needs, so we suspect a priority inversion. It was remov
 | zstd for blocks | It would save about 5% of the bytes, for more CPU than LZ4's 3.8 µs |
 | Merging 32 runs of old state instead of 8 | It saves one merge of two, and triples the runs that a read searches |
 | Fewer bytes to avoid the stall | At the floor, 81,000 tx/s would still reach 12 GB in 70 s |
+
+## Result
+
+**The writes are lower and steadier, but no higher rate holds, and the last run was worse than the first.** Each group of rows had another machine of the same type. Every row is one run.
+
+| Version | Offered tx/s | Cross-rollup p99, ms | Cores | Longest critical sync, ms | Course |
+|---|---|---|---|---|---|
+| `639ee01` | 81,000 | 932 | 23.7 | 46 | |
+| `b91e7d29` | 81,000 | 3,262 | 21.8 | 405 | Two stalls of the disk |
+| The same on tmpfs, for 40 s | 81,000 | 649 | 20.3 | | |
+| These changes and the low priority | 81,000 | 1,112 | 22.0 | 208 | One stall, whose worst second had 1,450 ms |
+| | 102,000, twice | Overloaded within 10 s | 23.7, 23.6 | 26 until then | 5.4 vCPUs idle |
+| `acbf973f` with the [memory limit's wait](state-in-nodes.md#waiting-at-the-memory-limit) | 81,000 | Overloaded | | 24, by a probe | **Unexplained** |
+
+The last run had no control and no trace, and the two runs after it on that machine failed too. It also includes 30 other commits. So it can be a slow host, one of those commits, or the random phase. At 18,000 tx/s that build
+takes less CPU than `639ee01` ([state-in-nodes.md](state-in-nodes.md#the-cost-at-the-reference-load)).
+
+### What stands in the way of a higher rate
+
+At 102,000 tx/s neither the disk nor the sum of the cores is the limit. The mean admission took 30 and 48 ms instead of 13, and execution 26 and 46 instead of 6. After 2 s of backlog the clients retry, and the verifiers then admit
+the same transactions: their RPC and compute threads rose from 2.7 to 16 µs for each offered one. The finalized rate fell to 74,000 and 86,000. Which queue of the busiest operator fills first was not measured.
+
+µs for each transaction of `b91e7d29` at 81,000 tx/s, from `perf` over the whole run:
+
+| Threads | Operators | Verifiers | Others |
+|---|---|---|---|
+| Admission and execution | 53 | 30 | 2 |
+| Hashing and signatures of batches; admission beyond the share | 12 | 45 | |
+| I/O and blocking threads, which include checkpoints | 34 | 35 | 43 |
+| RPC connections and queries | 8 | 2 | 1 |
+
+Call stacks at 24,000 tx/s, on a loaded machine, gave no large item outside signatures and execution. Of 394 µs, jemalloc had 20 and `memmove` 19, with no caller above 1.6. Futexes had 13, and the sweep 11, which the longer cycle
+should cut to 3. That gain is below the spread between machines, and no run resolved it.
+
+Huge pages for the whole heap gained 2 to 5% in four separate comparisons, the last one 4% of the operators' time under HTTP wallets. They stay off, because freed memory then [becomes resident again](retention.md).
+`_RJEM_MALLOC_CONF=thp:always,metadata_thp:always` turns them on.

@@ -132,3 +132,65 @@ In that run the states of one node reached 767 MiB against the limit of 256, and
 
 `f26_slow_commitments_cause_no_repeated_submission` failed once on an intermediate version of this work, and its output was not kept. It runs in virtual
 time with a fixed seed. On the final code, 12 runs pass with debug logs of equal length, so we attribute the failure to that version's code, without knowing the line.
+
+## Waiting at the memory limit
+
+A node that is behind finalizes faster than it writes checkpoints. Execution waited only at a million unstored keys, whose paths take over a gigabyte and cannot be evicted. It now also waits for a checkpoint once the
+states use 95% of the limit, and for hashing while a finalized commitment is unchecked. Neither applies below 4,096 keys or one for each 64 KiB of the limit.
+
+The load of `growing-state.toml` at 7,500 tx/s, with a limit of 128 MiB, on 12 cores of a shared machine. A verifier was paused for 20 s, and every verifier's syncs took 100 ms longer while it caught up. One run each, sampled every second:
+
+| Variant | Its states, MiB | Its resident memory, MiB | Others' worst p99 in 2 s, ms |
+|---|---|---|---|
+| No wait (`b91e7d29`) | 228 | 717 | 597 |
+| Wait when the trie's nodes have 85% of their share | 117 | 362 | **2,524** |
+| **Wait at 95% of the whole limit, and only if most unstored keys are final** | 133 | 448 | 609 |
+
+The second row was our first design. Its healthy verifiers waited for their slow disks with a fifth of the limit unused. Without the slow syncs, the old code's samples stayed at 127 MiB: being behind is not enough.
+
+The same run of the final variant went on with a stall of finality for 12 s, and 45,000 tx/s for 6 s. Ranges over the three verifiers, in MiB:
+
+| Moment | States | Resident |
+|---|---|---|
+| Steady, before the faults | 90 to 102 | 240 to 300 |
+| The end of the stall | 448 to 463 | 842 to 952 |
+| 5 s later | 96 to 102 | 484 to 650 |
+| 25 s later | 87 to 98 | 347 to 565 |
+| The overload | Up to 190 | Up to 914 |
+| 55 s after its backlog had drained | 99 to 106 | 433 to 714 |
+
+The states return to their limit within seconds. Resident memory does not return to its first value, but to within the [stated budget](../../docs/operations.md#memory-budget) of the limit and 500 MiB of caches, or, on one
+verifier, 86 MiB above it. We did not find what holds that. Blocks that are not final exceed the limit by design, because only finality can store them.
+
+### The cost at the reference load
+
+`lanvale.toml --rate-scale 0.6` for 20 s, unaudited, in three alternating pairs with new seeds, with the default build. It ran on 12 cores of a shared machine, so the full rate did not fit. The new version is `acbf973f` with this wait.
+
+| Measure | `639ee01` | New | Change of the median |
+|---|---|---|---|
+| Cross-rollup p99, ms | 810, 855, 693 | 623, 629, 668 | -22% |
+| Cores | 9.07, 8.25, 8.39 | 7.42, 7.55, 8.34 | -10% |
+| Peak memory, GiB | 12.1, 12.0, 11.9 | 12.9, 12.7, 12.8 | +7% |
+
+### The growing state again
+
+On 32 idle Zen 3 vCPUs, one run each. "Cold" is `--rate-scale 0.5` with 256 MiB for states and no page cache.
+
+| Run | Result |
+|---|---|
+| Cold, 120 s with all four faults, unaudited, with the first variant of the wait | Passed every other check: 14,998 tx/s, a p99 of 635 ms, 7.0 cores, and at most 203 MiB |
+| Cold, the full 600 s, audited, **at the same time and on the same disk** as the next row | **Failed.** Its p99 passed 1 s after about 80 s, and it finalized 10,042 tx/s. The audit was clean. The states stayed below 256 MiB, although a verifier was behind for 234 s |
+| The defaults, the full 600 s | **Failed.** It was minutes behind at the end, and was stopped |
+
+Running both at once was a mistake, made to save time: it shows neither a pass nor a defect. The cold nodes read 133 GiB from the shared disk, and that machine had just failed
+[another run](disk-writes.md#result) for an unknown reason. Each must be run alone. In the short run the p99 rose from 570 to 660 ms as the state outgrew the cache, so the full one may fail alone too.
+
+### The goals
+
+| Goal | Measured | What stands in the way |
+|---|---|---|
+| A billion keys in 2 GiB | 500 million in 1.4 GiB ([state-shards.md](state-shards.md#result)) | Not run, for lack of 42 GB of disk |
+| 100,000 uniform updates a second, on a disk of 119,000 reads | 78 to 90% of a slower disk's reads | The sweep's bytes allow about 86,000, and the one thread that runs the blocks 62,000 |
+| 30,000 tx/s without the page cache | 15,000 for 120 s | Four nodes share one disk, and each needs up to two reads for a cold transaction: 240,000 a second. 30,000 was not run |
+| Restarts in 3 s and 2 s at any age | A verifier 4.8 s after 13 million transactions, a validator 1.1 s ([time-budget-state-on-disk.md](time-budget-state-on-disk.md#ten-minutes-of-a-growing-state)) | The verifier's time includes catching up under load. It was not split, nor measured again with the longer log |
+| A balance at the oldest block in 1 ms | 253 µs at the p99 for a changed key, and 1,153 for an unchanged one ([past-state.md](past-state.md#measurements)) | An unchanged key is searched in all 29 runs, which have no filters |
