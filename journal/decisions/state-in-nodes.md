@@ -156,7 +156,7 @@ The same run of the final variant went on with a stall of finality for 12 s, and
 | The end of the stall | 448 to 463 | 842 to 952 |
 | 5 s later | 96 to 102 | 484 to 650 |
 | 25 s later | 87 to 98 | 347 to 565 |
-| The overload | Up to 190 | Up to 914 |
+| The overload | Up to 208 | Up to 954 |
 | 55 s after its backlog had drained | 99 to 106 | 433 to 714 |
 
 The states return to their limit within seconds. Resident memory does not return to its first value, but to within the [stated budget](../../docs/operations.md#memory-budget) of the limit and 500 MiB of caches, or, on one
