@@ -518,11 +518,13 @@ No run is known to have reached the state of finding 23, and the fix adds no tes
 | `18c91e3` | The lint still rejects every include that it matched and that leaves its crate. It now accepts `../../` in a subdirectory of `src`, where that path stays inside the crate |
 | `3e1ddb4` | As strict: the arguments and fields are the same, in the same order |
 
+The check of references, the floor, epochs and the archive is in [its own entry](independent-check-of-version-4.md).
+
 ## Not covered
 
 - Of fees: a changed minimum or share, a price above 1.3 times the minimum, `ChannelRateExceeded`, sends by contracts, a second payee,
   eviction, and that a forced delivery earns nothing. No run has dropped a transaction as `underpriced`.
-- Read replicas, `interlane_waitForOutcome`, a revoked key under faults, and the order in which a backlog executes.
+- A revoked key under faults, and the order in which a backlog executes.
 - Lies, reorgs, partitions and power loss. SIGKILL keeps unsynced writes.
 - Scale. The load is closed-loop, about 50 transactions per second on 3 rollups, on a busy machine. No latency is judged.
 - The finality of a root at the moment of delivery. The check sees that the source's final chain has the message.
