@@ -23,7 +23,23 @@ with a retention of 60 s and every fault, served all 18.6 million operations and
 
 ## Result
 
-The continuous audit found no violation up to the last block, and every operation was resolved when the load had ended. The runner's own check, and the exact p99 of the first and last ten minutes, are not recorded here yet.
+**The workload did not pass.** The overload left operations unserved, and the clocks drifted beyond what the safety check allows. We found no loss.
+
+| Question | Result |
+|---|---|
+| Was anything final lost? | None was found. The runner replayed all 111.3 million transactions from the archive. All 45.6 million balances and slots agreed with what the clients were told, and so did a sample on 164 endpoints. All 9.7 million messages were resolved. The continuous audit found no violation |
+| The safety check | **Failed, with 1,038,352 violations.** The five examples are blocks "reported as final" 1 to 3 ms too early, at about minute 28. The validators' clocks were 78 to 144 ms ahead of the first client's at minute 41, and the check allows 100 |
+| The p99 of the first and the last ten minutes | **752 and 748 ms**, a ratio of 0.99 against a limit of 1.1 |
+| Served | **99.886%, against 99.9%.** Clients gave up 126,785 operations after 126 s, and 14 more reverted. Every unserved one was scheduled within 43 s, at the end of the overload or just after it |
+| Admitted and never finalized | **1,315.** In each case the client's own empty transaction had used the nonce |
+| Unresponsive endpoints | One, the removed validator |
+| The runner's memory | At most 2.3 GiB during the load, and 7.6 GiB during the check, whose replay holds the states. The check took 35 minutes |
+
+That runner counted early reports together with lost results, so **the count cannot show that all of them come from the clocks.** A lost transaction would also have changed a balance, which is counted apart, and none differed. The same symptom in
+[shorter runs](twenty-four-machines.md#mistakes) ended once the clocks were set. The two counts are now separate, and the hour should be repeated with synchronized clocks.
+
+The ratio of the p99s flatters the run. The first minute, with the first snapshots, had 850 ms, and all machines together lost 14.7 cores to the hypervisor in the first ten minutes and 10.2 in the last. The best minutes of
+the two were 651 and 646 ms, and the servers' busy cores rose from 26.3 to 29.0.
 
 ## Faults
 
