@@ -252,6 +252,8 @@ fn members_delete_the_snapshot_of_former_verifiers() {
             futures::future::join_all(calls).await.iter().flatten().count()
         };
         cluster.replace_verifiers_by_operator().await;
+        // The slowest member can copy the snapshot from another, which then keeps it for 30 s.
+        cluster.sleep_ms(30_000).await;
         assert_eq!(count_holders(&cluster).await, VALIDATORS.len());
 
         cluster.send_payments(OPERATOR, SOURCE, SOURCE, 20).await;
