@@ -63,13 +63,16 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [What the client proves](decisions/client-verification.md)
 - [Block time under wrong clocks](decisions/clock-steps.md)
 - [Contract code within the state's memory limit](decisions/code-in-the-memory-budget.md)
+- [Keeping BBR off the nodes' sockets](decisions/congestion-control.md)
 - [Swaps, and the speed of contracts](decisions/contract-speed.md)
 - [A start reads the newest data, and a scan reads the rest](decisions/costs-of-age.md)
 - [What the fixes after 8b6a3d3 cost under load](decisions/cost-of-the-fixes.md)
 - [CPU shares](decisions/cpu-shares.md)
 - [Crates grouped by subsystem](decisions/crate-layout.md)
 - [One mechanism for damaged files and refused resources](decisions/damaged-data.md)
+- [EIP-7702 delegations](decisions/delegations.md)
 - [From a topology file to running nodes](decisions/deployment.md)
+- [What the nodes write, and why a shared disk stalled](decisions/disk-writes.md)
 - [Selecting endpoints in the Rust client](decisions/endpoint-selection.md)
 - [Speed of block execution](decisions/execution-speed.md)
 - [One immutable state per block](decisions/execution-state.md)
@@ -91,7 +94,10 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Importing a rollup from a state dump](decisions/importing-rollups.md)
 - [Snapshots whose cost follows the changes](decisions/incremental-snapshots.md)
 - [An independent check of the promises](decisions/independent-check.md)
+- [The independent check of rules version 4](decisions/independent-check-of-version-4.md)
+- [Issuers that mint and burn](decisions/issuers.md)
 - [Issuing an added asset on an idle ledger](decisions/issuing-added-assets.md)
+- [A rollup that joins a running network with its state](decisions/joining-with-state.md)
 - [Leader terms for validators in several regions](decisions/leader-terms.md)
 - [Distance on one machine](decisions/link-delays.md)
 - [Locked funds, the tokens' zero address and the ledger's precompiles](decisions/locked-funds.md)
@@ -105,6 +111,8 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [One crate owns a pending transaction](decisions/mempool-crate.md)
 - [A message pays its destination, as gas of the sending transaction](decisions/message-fees.md)
 - [Timeouts that do not depend on a message's size](decisions/narrow-links.md)
+- [Offloading a starved node's batches is not adopted](decisions/offloading.md)
+- [An hour on separate machines](decisions/one-hour.md)
 - [Outbox proofs and the consumed set](decisions/outbox-proofs.md)
 - [Outbox storage: keep the entries, recompute the low nodes](decisions/outbox-storage.md)
 - [Overload by client](decisions/overload-by-client.md)
@@ -124,6 +132,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Response times of commands, RPC methods and explorer pages](decisions/response-times.md)
 - [Thirty minutes under retention](decisions/retention.md)
 - [One retention floor, and certified snapshots](decisions/retention-floor.md)
+- [A rollup that retires](decisions/retiring-rollups.md)
 - [A model's review of the changes after 639ee01](decisions/review-after-639ee01.md)
 - [Independent checks of the tests that the fixes changed](decisions/review-of-changed-tests.md)
 - [Review of the overload design](decisions/review-of-overload.md)
@@ -142,11 +151,14 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Sender recovery](decisions/sender-recovery.md)
 - [One model of the slot chain, and timeouts in base blocks](decisions/sequencer-failover.md)
 - [One peer's share of sequencing and storage](decisions/sequencer-fair-shares.md)
+- [Why a running network cannot shorten its block time](decisions/shorter-block-time.md)
 - [Holding wallets before they sign](decisions/signing-window.md)
 - [Simulation of the whole network](decisions/simulation.md)
 - [A slow node is left as a dead one is](decisions/slow-nodes.md)
 - [Speculation and rollback on a rollup node](decisions/speculation-and-rollback.md)
+- [Standard contracts at their usual addresses](decisions/standard-contracts.md)
 - [Refusing transactions does not yet rescue a starved operator's clients](decisions/starved-operators.md)
+- [Statements at one base height](decisions/statements.md)
 - [A node's states on the state store](decisions/state-in-nodes.md)
 - [A state larger than memory](decisions/state-on-disk.md)
 - [The state on disk: sorted shards under the trie](decisions/state-shards.md)
@@ -159,11 +171,13 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [The time budget of 639ee01 on 24 machines](decisions/time-budget-24-machines.md)
 - [The time budget of 40 validators in three regions](decisions/time-budget-regions.md)
 - [The time budget with the state on disk](decisions/time-budget-state-on-disk.md)
+- [Permits and authorizations in the tokens](decisions/token-signatures.md)
 - [Tracing, overrides and local EVMs](decisions/tracing.md)
 - [The CPU cost of a transaction](decisions/transaction-cost.md)
 - [What a sender is told: no refusal after admission, and `dropped`](decisions/transaction-outcomes.md)
 - [The transaction pool and resubmission](decisions/transaction-pool.md)
 - [Transport between nodes](decisions/transport.md)
+- [The time budget of 24 machines](decisions/twenty-four-machines.md)
 - [Payments and endpoint selection in the TypeScript package](decisions/typescript-payments.md)
 - [What a validator's CPU and traffic follow](decisions/validator-cost.md)
 - [One consensus engine for each validator epoch](decisions/validator-epochs.md)
@@ -172,8 +186,10 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [A rebuilt validator holds every block that is still needed](decisions/validator-rebuilds.md)
 - [A validator with a lost or old disk never votes twice](decisions/validator-rejoin.md)
 - [What each of forty validators sends](decisions/validator-traffic.md)
+- [Syncing once for a group of votes](decisions/vote-syncs.md)
 - [The CPU time of a wallet's payment](decisions/wallet-cpu.md)
 - [Wallet lists](decisions/wallet-lists.md)
+- [Why a pause of 3 s collapsed wallet mode](decisions/wallet-recovery.md)
 - [Serving ordinary wallets](decisions/wallet-requests.md)
 - [The workload runner](decisions/workload-runner.md)
 
@@ -477,6 +493,8 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [STUCK-93: after one endpoint's pause, a single liar made the SDK's reads fail](bugs/STUCK-93-sdk-ignores-recovered-endpoint.md)
 - [STUCK-94: a ping deadlocked a busy WebSocket](bugs/STUCK-94-ping-deadlock.md)
 - [STUCK-100: four faults of hosts and files](bugs/STUCK-100-hosts-and-files.md)
+- [STUCK-110: no archive and no audit could start after `abandon-history`](bugs/STUCK-110-no-archive-after-an-abandoned-history.md)
+- [STUCK-111: an estimate for a trivial recipient never ended](bugs/STUCK-111-endless-estimate.md)
 - [WRONG-1: `status` said "no messages" of a sent message](bugs/WRONG-1-status-no-messages.md)
 - [WRONG-2: `status` showed an executed payment as `pending`](bugs/WRONG-2-pruned-shown-pending.md)
 - [WRONG-3: `status` said `sent` while the destination was down](bugs/WRONG-3-clients.md)
@@ -551,6 +569,8 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [WRONG-70: an undelivered payment left its sender's list when its block was pruned](bugs/WRONG-70-pruned-undelivered-payment.md)
 - [WRONG-71: an address's list ended at 400 messages, and the command line's at 100](bugs/WRONG-71-wallet-list-ends.md)
 - [WRONG-72: eight small faults of the explorer](bugs/WRONG-72-small-explorer-faults.md)
+- [WRONG-80: a payout was called expired although the source had paid it](bugs/WRONG-80-expired-payout-that-was-paid.md)
+- [A continuous audit filled its disk](bugs/audit-change-files.md)
 - [Leads about forced items, fees and changes](bugs/leads-forced.md)
 - [Leads and missing tests of the RPC server](bugs/leads-rpc.md)
 - [Leads on storage and rollup nodes](bugs/leads-storage.md)

@@ -89,5 +89,7 @@ than the network's retention could destroy the last copy. Comparing each deleted
 | The only storage node with an older snapshot is silent (LOSS-38) | `a_replay_waits_for_the_only_storage_node_with_its_snapshot`, and `…_with_older_snapshots` for the old format |
 | Only one storage node has the snapshots of former verifiers, and another lists its own (LOSS-40) | `a_replay_uses_the_snapshot_of_former_verifiers_that_only_one_storage_node_has`, and `a_replay_uses_the_snapshots_of_former_verifiers_and_none_…` for the old format |
 | A storage node withholds chunks | `a_storage_node_that_withholds_every_part_does_not_hold_up_a_replay`, within 8 s instead of 18, and the test of the same name as before for the old format. That one counts requests until the blocks are restored, because a node without a retention rightly asks again later |
-| A former verifier's snapshot is never deleted | `members_delete_the_snapshot_of_former_verifiers` |
+| A former verifier's snapshot is never deleted | `members_delete_the_snapshot_of_former_verifiers`. It failed once, because a member that has served a snapshot keeps it for 30 s. It now lets that time pass first |
 | A node without retention keeps resolved messages although all rollup nodes are wiped | Above the floor, `nodes_without_retention_restore_the_history_above_the_floor`. Below it, the old snapshots held 16 MiB of them by chance of size; the archive now holds all |
+
+The first version also made nodes that were rebuilt together wait 15 s for each other. Seven upgrade tests then failed, because they had used the devnet's network file before the devnet was ready. Both are fixed.

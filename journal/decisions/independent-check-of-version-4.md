@@ -48,7 +48,7 @@ The programs were built at optimization level 1, on 20 cores with a load average
 |---|---|---|---|---|---|
 | 801 to 807, 809, 811 | `b91e7d29` | Nine shards | 4,856,966 | 553 | Passed |
 | 810 | `b91e7d29` | Shard 10 | | | Passed |
-| 808 | `4beabcd9` | Shard 8 | 375,557 | 52 | **Failed** for a wrong guess (below). The record passes with that corrected |
+| 808 | `4beabcd9` | Shard 8 | 375,557 | 52 | **Failed** for a wrong guess (below), whose correction was rejected |
 | 812 | `b91e7d29` | Shard 12, ten validators | | | **No verdict.** It timed out in its fourth scenario, while the base layer made 2 to 4 blocks a second, and was ended. The 30 large transactions that it waited for were final 45 s before the timeout. The other four were not looked up |
 | 904 | `9cf6e5fa` | That scenario again, with ten validators and no retention | 126,022 | 2 | Passed |
 | 813 | `b91e7d29` | A small pool, `--mutate` | 136,040 | | Passed, and all 48 mutations were detected. The 49th, for delegations, was applied by hand to the record of 808, and detected |
@@ -84,10 +84,21 @@ Each failed a run, and each was corrected only after the record showed that the 
 | 721 | Every refusal is one of today's | 0.4.0 has its own. Only those of the current program are judged |
 | 722 | A change of storage nodes takes effect within 90 s | Its notice was 150 s at that load. The timeout now counts from the due height |
 | 808 | Every node has a clock file | Replicas and the audit have none, and the check crashed |
-| 808, again | An archive of a new network starts at the genesis | The archiver started after 60 s, with a retention of 20 s, and so at the floor, as documented. Only its own log line now excuses that, and only with a retention |
+| 808, again | An archive of a new network starts at the genesis | The archiver started after 60 s, with a retention of 20 s, and so at the floor, as documented. An exemption by its log line was reverted: see below |
 
 ## Not covered
 
 - The import, `interlane pay`, `abandon-history`, permits and statements under faults. Issuers are only in the simulation.
 - Recorded archives of pruned networks of 0.4.0 and `8b6a3d3`. The recorder's client needs `interlane_sendRawTransactions`, which those programs lack, so only the black-box check upgrades such networks.
 - An S3 archive under faults, and real latency between regions: the layout has the leader terms, but runs on loopback.
+
+## A second reader of the loosened checks
+
+A model that wrote none of them read the four checks that were loosened after a failed run. It found no bug in the product, and accepted two.
+
+| Check | Verdict | State |
+|---|---|---|
+| The archive may start at the floor | Rejected. A missing log line switched off every count of the archive, also above its start | Reverted. On a slow machine with a retention, the check can again fail falsely. Its archiver should be in the genesis |
+| A change's timeout counts from its due height | Too weak: any due height passes | Open. It needs a bound of the notice, or of twice `certificate_lifetime` after the last handover |
+
+It also confirmed that a test of the rules covers the planted bug that the simulation did not reach.

@@ -187,7 +187,7 @@ export function checkRecord(entries: Entry[]) {
   const oldStateReads = checkOldState(setup, model, events, exchanges, report);
   const references = new ReferenceCheck(setup, model, report);
   const audits = entries.filter((entry) => entry.type === "audit");
-  checkAudits(setup, model, events, audits, report);
+  checkAudits(setup, model, audits, report);
   new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(firstRefusalMs);
   checkRebuilds(events, report);
   const splitBatches = checkPriorities(model, exchanges, report);

@@ -19,9 +19,8 @@ const OLD_STATE_LOSSES: Action[] = ["wipe", "restore", "damage", "rebuild", "una
 /** How far an event that is read from a node's log, or a block's time, can be from the true time. */
 const TIME_TOLERANCE_MS = 2_000 + LASTING_STEP_SECONDS * 1000;
 
-/** If the network has pruned before the archiver's first start, the archive starts at snapshots. */
-const hasWholeArchive = ({ hasRetention }: Setup, events: RunEvent[]) =>
-  !hasRetention || !events.some(({ action }) => action === "partial-archive");
+/** The archive of a network that an earlier release has pruned starts at the first certified snapshots. */
+const hasWholeArchive = ({ hasOldStart, hasRetention }: Setup) => !(hasOldStart && hasRetention);
 
 /** After its backfill, a node has every block within its retention, whichever disks were lost. */
 export function checkRetention(setup: Setup, model: Model, events: RunEvent[], exchanges: Exchange[], report: Report) {
@@ -34,7 +33,7 @@ export function checkRetention(setup: Setup, model: Model, events: RunEvent[], e
     const isBackfilled = lastEvent?.action === "backfilled" && lastEvent.timeMs <= startMs;
     const ageMs = endMs - chain.getTimeRange(number)[0];
     if (
-      (node === ARCHIVE_REPLICA && hasWholeArchive(setup, events)) ||
+      (node === ARCHIVE_REPLICA && hasWholeArchive(setup)) ||
       (isBackfilled && (!setup.hasRetention || ageMs < setup.retentionMs))
     )
       report("durability", `block ${number} is called pruned at the age of ${ageMs} ms`, exchange);
@@ -69,11 +68,11 @@ export function checkOldState(setup: Setup, model: Model, events: RunEvent[], ex
 }
 
 /** Each audit passes, and the one of the archive counts the outcomes that the clients have seen. */
-export function checkAudits(setup: Setup, model: Model, events: RunEvent[], audits: Audit[], report: Report) {
+export function checkAudits(setup: Setup, model: Model, audits: Audit[], report: Report) {
   const statuses = [...model.messages.values()].map(({ delivered, returned }) => (returned ?? delivered)?.status);
   for (const { source, report: result, error } of audits) {
     if (!result) report("audit", `the audit of the ${source} failed: ${error}`);
-    for (const status of source === "archive" && result && hasWholeArchive(setup, events)
+    for (const status of source === "archive" && result && hasWholeArchive(setup)
       ? ["executed", "returned", "refunded"]
       : []) {
       const [actual, expected] = [result.messages[status], statuses.filter((other) => other === status).length];

@@ -41,8 +41,6 @@ export async function startObservers(cluster: Cluster, settingsPath: string): Pr
 /** On an idle network, waits for the archiver and the continuous audit, and records an audit of each source. */
 export async function recordAudits(cluster: Cluster) {
   const { recorder } = cluster;
-  if (cluster.countLogMessages(cluster.getNodes("archiver")[0], "started the archive height=0") === 0)
-    recorder.addEvent("partial-archive", "the archive");
   const [height] = await readMetrics(cluster.getNodes("base")[0], "interlane_base_finalized_height");
   for (const [role, metric] of [
     ["archiver", "interlane_archive_height"],

@@ -118,7 +118,6 @@ export type Action =
   | "pool-full"
   | "price-rise"
   | "backfilled"
-  | "partial-archive"
   | "final-read";
 export type RunEvent = { type: "event"; action: Action; subject: string; timeMs: number };
 /** Shows which mechanisms a rollup node has used. `stateReadCount` covers only its last process. */
