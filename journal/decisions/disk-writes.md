@@ -119,3 +119,17 @@ should cut to 3. That gain is below the spread between machines, and no run reso
 
 Huge pages for the whole heap gained 2 to 5% in four separate comparisons, the last one 4% of the operators' time under HTTP wallets. They stay off, because freed memory then [becomes resident again](retention.md).
 `_RJEM_MALLOC_CONF=thp:always,metadata_thp:always` turns them on.
+
+### A control on another machine
+
+105,000 tx/s for 40 s with one seed, on 32 idle Zen 5 vCPUs with IFMA, just after a full test run. One run each, in this order. The rate was chosen too high: all three overload, so it neither shows nor excludes a regression.
+
+| Version | Seconds until the p99 passed 1.5 s | Finalized tx/s | Cores | Idle vCPUs | Seconds with a critical sync above 100 ms |
+|---|---|---|---|---|---|
+| `acbf973f` with the wait | 2 | 97,100 | 21.0 | 7.5 | 12 |
+| `b91e7d29` | 1 | 104,600 | 22.3 | 7.1 | 5 |
+| `639ee01` | 8 | 92,200 | 25.4 | 4.3 | 0 |
+
+- **Both newer versions fall behind sooner than `639ee01`, with more idle cores and before any slow sync.** Their mean execution takes only 10 to 12 ms. Their busiest operator refuses with `client_backlog`, and the p99 settles near
+  2.7 s, which is one retry. So the next suspect is the admission's saturation rule, which throttles a chain once a commitment is late, and not CPU time.
+- **`639ee01` again had no stall of the disk,** although it wrote as much. It has now had none in two runs, and the newer versions had one in five of six. They also write 4 GB of genesis state just before the load. Whether that is the difference was not tested.
