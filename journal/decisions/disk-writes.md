@@ -132,4 +132,4 @@ Huge pages for the whole heap gained 2 to 5% in four separate comparisons, the l
 
 - **Both newer versions fall behind sooner than `639ee01`, with more idle cores and before any slow sync.** Their mean execution takes only 10 to 12 ms. Their busiest operator refuses with `client_backlog`, and the p99 settles near
   2.7 s, which is one retry. So the next suspect is the admission's saturation rule, which throttles a chain once a commitment is late, and not CPU time.
-- **`639ee01` again had no stall of the disk,** although it wrote as much. It has now had none in two runs, and the newer versions had one in five of six. They also write 4 GB of genesis state just before the load. Whether that is the difference was not tested.
+- **`639ee01` again had no stall of the disk,** although it wrote as much. It has now had none in two runs, and the newer versions had one in five of seven. They also write 4 GB of genesis state just before the load. Whether that is the difference was not tested.
