@@ -74,3 +74,29 @@ That share assumes 32 cores. Their limits apparently never started, probably bec
 Parsing and refusing took 0.9 cores in all, and reading the sockets 0.8. So wasted checks cost more than refusals, and a faster parser would not have helped.
 
 The commit has later corrections for that. Its model test finalizes at least 80% of the capacity without any retry.
+
+### At the measured capacity
+
+Ten idle vCPUs without IFMA held 32,000 tx/s for 20 s at a p99 of 742 ms, and 36,000 at 1,170. So C is 32,000, and these runs have `--rate-scale 0.71 --time-scale 0.6`. Each is one unaudited run on a disk, without LTO, which ended 2 s after the load.
+
+| Workload | Build | Finalized tx/s | Unanswered | p99 (ms): other rollups; inbound; new senders | Regular users, p90 |
+|---|---|---|---|---|---|
+| `sustained-overload.toml` | `93bb6298` | 27,168, or 85% | 28,248 | 2,726; 6,085; 1,930 | Unfinished |
+| | `14c33a34` | **31,326, or 98%** | **0** | **1,183; 1,334; 1,037** | 10.4 s |
+| `refused-overload.toml` | `93bb6298` | 18,669, or 58% | 3.7 million | 8,492; 7,788; unfinished | Unfinished |
+| | `14c33a34` | 18,445, or 58% | 3.8 million | 4,175; 4,389; 3,756 | Unfinished |
+
+So the prototype gains for clients that opt in, in this one pair, which came after the decision. They never meet the limit on nonces. The gain therefore comes from the other changes, which were not measured apart: the inline iterators,
+the demotion by CPU time, the executor of large messages, throttling from 250 ms while no core is idle, or offloading. The next step is to take the first four alone, with the priorities of the table above, and to repeat the pair.
+
+## What stands in the way of the goals
+
+| Goal | Measured on `93bb6298` | Obstacle |
+|---|---|---|
+| 95% of C at 2 to 5 C | 85%; 58% without the opt-in | The priority inversions above. Without the opt-in, also shares of admission that assume 32 cores |
+| 85% at 10 C for ten minutes | Not run | The prototype already left a million requests unanswered at 6.4 C, and timeouts multiply requests by four. [Wallets](signing-window.md) are a separate case |
+| 800 ms for other rollups, 1,000 inbound | 2,726; 6,085 | No core is idle: 9.7 of 10 are busy. On shared vCPUs, an I/O thread then waited 6 to 10 times as long as it ran |
+| 2 s for a flooded rollup's regular users | A p99 of 2,684 ms in `flood.toml`; unfinished in `sustained-overload.toml` | They get one address's share of a throttled rate |
+| Blocks of 50 ms beside saturating verifiers | Four blocks took 199 to 202 ms on average, with all validators on the saturated cores | Met by priorities on one host. A hypervisor's shortage, which gave 75 ms, was not measured again |
+
+On 32 such vCPUs at `--rate-scale 0.75`, one unaudited run each: `flood.toml` met its latency limits, with 678 ms for other rollups. `rush.toml` did not, with 3,039 ms for them and 3,231 for the sale, on 17 cores on average.

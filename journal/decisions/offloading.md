@@ -41,6 +41,8 @@ Later the operator had no client and its jobs were paused, and its ticks were **
 The likely cause is the fault itself. `limit_cpu` sends `SIGSTOP` and `SIGCONT`, which wake every thread, and charges that to the quota. On 12 vCPUs, with 124 threads, 39% of the operator's samples were in the kernel,
 many of them in threads that had no work. A paused operator was punctual there. With 32 vCPUs it has more threads, and was not profiled. So that workload probably gives far less than a third, and a kernel's quota should replace the signals.
 
+The shortage is no mere artifact, though. Confined to one core at 45,000 tx/s, the operator of `93bb6298` gave a p99 of 2,602 ms, nearly all from the first four seconds. The prototype has not run under that fault, which is the next test.
+
 ### Wrong guesses
 
 - That one job at a time would leave the I/O threads their time. Stops lasted 50 to 200 ms, and not the 3 ms of the estimate.
