@@ -53,5 +53,39 @@ A sender that assigns its own nonces can still fill the table in that way, and t
 
 ## Results
 
-With the runner's first two changes, the old node still collapsed at 7,500 payments/s on the 12 vCPUs. So did an early version of the new one, because that rate was then about their limit.
-At 6,000 a second, that version was back under a p99 of 1 s within 10 to 12 s in three of six runs. The machine's speed varied by a third from run to run.
+`lanvale.toml` in wallet mode on 32 idle vCPUs of an AMD EPYC with IFMA, without LTO or audit. Each row is one run. The pause ends at 6 s, and the p99 is that of the outcomes of each 2 s.
+
+| Payments/s | Fault | Result |
+|---|---|---|
+| 20,400 | All sequencers pause | The usual backlog at 16 s, and a p99 of 618 ms from then on |
+| 20,400 | The busiest operator pauses | 943 ms from 14 s, and 696 from 16 s |
+| 24,000 | All sequencers pause | **No recovery.** It finalizes the offered rate, and 41,000 to 46,000 payments stay unfinished |
+| 24,000 | The busiest operator pauses | **Too slow.** 23,000 are unfinished at 20 s, against the usual 8,500 |
+| 22,000 | None, for 60 s | Held, with a p99 of 675 ms. It was meant for five minutes, but the stream's rate table ends at 60 s |
+| 30,000 | None, stopped after 10 s | It finalizes 29,600 a second, and the p99 rises from 636 to 1,131 ms |
+
+So the rate no longer collapses, and the case that never recovered now takes 10 s. But the highest rate was not measured, and lies between 22,000 and 30,000. **80% of it may be above 20,400**, and 24,000 fails.
+`wallet-pauses.toml` has not been run as a whole, so pauses of a validator, a verifier, a relayer or one sequencer are not measured. No run used viem or ethers themselves at these rates.
+
+### The runner's part and the node's
+
+The 12 vCPUs varied in speed by a third, so these single runs at 5,500 payments/s only show the direction. All sequencers pause.
+
+| Runner | Node | The p99 is under 1 s from | Most blocks downloaded a second |
+|---|---|---|---|
+| Old | Old | 12 s | 1,297 |
+| New | Old | 12 s | 328 |
+| New | New | 10 s | 0 |
+
+The old node with the new runner was not run on 32 cores, so the node's own share of the recovery there is not established.
+The new window first made an operator's pause worse than before: its not-ready answers kept their places for 4 s. A failed fill now frees its place.
+At 16,000 payments/s, about twice what those vCPUs hold, 7,000 to 8,700 a second were finalized for 10 s. The rate then fell to 2,900, once holds had reached their limit of 8 s and wallets their timeouts.
+
+### What stands in the way
+
+- A backlog drains at 23,000 to 27,000 a second, below the 29,600 of a steady load, with 7 of 32 vCPUs idle. Each payment then opens a connection, where 0.75 do otherwise. The busiest operator's 18,500 descriptors are the suspect; no profile was taken.
+- An operator's cost was not worked on: three alternating pairs of 10 s at 18,000 a second gave 511, 453 and 398 µs, against 732, 728 and 549 for `639ee01`, each with its own runner.
+- Sampled at an offered 30,000 a second without IFMA, in a run that fell behind, the operators spent 207 µs on connection threads (86 in the kernel), 80 on jobs, 39 on I/O threads, 24 on estimates and queries, and 11 on accepting.
+  The floor is about 190 in all, as in [the budget](wallet-cpu.md#results). No function of a connection thread has over 11 µs, and what could be removed there adds up to about 25.
+- Huge pages for the heap gave 11.7 cores against 12.2, and a p99 of 707 against 913 ms, in one run each at 30,000 a second. The second also had the wallets' batches at 3 ms instead of 1, which saved 0.35 of their 5 cores. Neither was adopted.
+- `swaps.toml` from wallets ran only at 4,000 a second on the 12 vCPUs, with a p99 of 939 ms and 1,030 µs of the operators for each payment. An estimate runs a contract call at least eight times.
