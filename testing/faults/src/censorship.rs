@@ -5,9 +5,9 @@ use std::sync::Arc;
 use interlane_network::{Direction, Network};
 use interlane_wire::sequencer::{ShareCertificates, SubmitTransactions};
 
-use crate::{Liar, Lie};
+use crate::{ByzantineNode, Lie};
 
-pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
+pub(crate) fn install(liar: &Arc<ByzantineNode>, network: &Network) {
     let batcher = liar.clone();
     network.intercept_requests(Direction::Incoming, move |_, mut request: SubmitTransactions| {
         let censored = request.0.extract_if(.., |(chain, _)| batcher.is_active(Lie::Censor { chain: *chain }));

@@ -8,9 +8,9 @@ use interlane_primitives::{NodeId, codec};
 use interlane_wire::{Method, base, log, rollup, sequencer, snapshot, storage};
 use rand::Rng;
 
-use crate::{Liar, Lie};
+use crate::{ByzantineNode, Lie};
 
-pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
+pub(crate) fn install(liar: &Arc<ByzantineNode>, network: &Network) {
     let installers = [
         corrupt_method::<base::SubscribeBase>,
         corrupt_method::<base::GetBaseStatus>,
@@ -56,18 +56,18 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
     installers.iter().for_each(|install| install(liar, network));
 }
 
-fn corrupt_method<M: Method>(liar: &Arc<Liar>, network: &Network) {
+fn corrupt_method<M: Method>(liar: &Arc<ByzantineNode>, network: &Network) {
     network.intercept_requests::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
     network.intercept_responses::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
 }
 
-fn corrupt_history<M: Method>(liar: &Arc<Liar>, network: &Network) {
+fn corrupt_history<M: Method>(liar: &Arc<ByzantineNode>, network: &Network) {
     network.intercept_requests::<M>(Direction::Outgoing, create_interceptor(liar.clone(), false));
     network.intercept_responses::<M>(Direction::Outgoing, create_interceptor(liar.clone(), true));
 }
 
 fn create_interceptor<T: BorshSerialize + BorshDeserialize>(
-    liar: Arc<Liar>,
+    liar: Arc<ByzantineNode>,
     is_history: bool,
 ) -> impl Fn(NodeId, T) -> Option<T> {
     move |peer, message| {

@@ -9,12 +9,12 @@ use interlane_wire::base::PostSlots;
 use interlane_wire::sequencer::{SequencerUpdate, ShareSlot, SubscribeSequencer};
 use parking_lot::Mutex;
 
-use crate::{Liar, Lie};
+use crate::{ByzantineNode, Lie};
 
 const RETAINED_SLOT_COUNT: usize = 1024;
 
 struct Equivocator {
-    liar: Arc<Liar>,
+    liar: Arc<ByzantineNode>,
     /// Each rollup's most recently ordered batch. A conflicting slot orders these instead of its original's batches.
     previous_batches: BTreeMap<ChainId, SlotEntry>,
     /// By number: the original's header, and the conflicting slot if it has one.
@@ -64,7 +64,7 @@ impl Equivocator {
     }
 }
 
-pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
+pub(crate) fn install(liar: &Arc<ByzantineNode>, network: &Network) {
     let state = Equivocator { liar: liar.clone(), previous_batches: BTreeMap::new(), slots: BTreeMap::new() };
     let shared = Arc::new(Mutex::new(state));
 

@@ -12,9 +12,9 @@ use interlane_wire::base::PostAttestation;
 use interlane_wire::rollup::{GetDeliveries, SubscribeChannels};
 
 use crate::forged_deliveries::{THIEF, alter_delivery};
-use crate::{Liar, Lie};
+use crate::{ByzantineNode, Lie};
 
-pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
+pub(crate) fn install(liar: &Arc<ByzantineNode>, network: &Network) {
     let verifier = liar.clone();
     network.intercept_requests(Direction::Outgoing, move |_, post: PostAttestation| {
         let has_lie = post.reports.iter().any(|report| is_lying_about(&verifier, report.commitment.chain));
@@ -44,7 +44,7 @@ pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
 }
 
 /// Attests to a false result of each chain's newest input. An operator has no attestations of its own to alter.
-pub(crate) fn attest_to_inputs(liar: &Liar, view: &BaseView) {
+pub(crate) fn attest_to_inputs(liar: &ByzantineNode, view: &BaseView) {
     let own_id = liar.network.node_id();
     let reports: Vec<_> = (view.registry().iter_chains())
         .filter(|(_, spec)| spec.operators.contains(&own_id) && is_lying_about(liar, spec.id))
@@ -64,12 +64,12 @@ pub(crate) fn attest_to_inputs(liar: &Liar, view: &BaseView) {
     }
 }
 
-fn is_lying_about(liar: &Liar, chain: ChainId) -> bool {
+fn is_lying_about(liar: &ByzantineNode, chain: ChainId) -> bool {
     [None, Some(chain)].into_iter().any(|chain| liar.is_active(Lie::BadRoot { chain }))
 }
 
 /// Each false report is attested twice, in case a validator counts signatures instead of signers.
-fn sign_false_reports(liar: &Liar, honest_reports: Vec<CommitmentReport>) -> PostAttestation {
+fn sign_false_reports(liar: &ByzantineNode, honest_reports: Vec<CommitmentReport>) -> PostAttestation {
     let mut reports = Vec::new();
     for mut report in honest_reports {
         if is_lying_about(liar, report.commitment.chain) {
@@ -87,7 +87,7 @@ fn sign_false_reports(liar: &Liar, honest_reports: Vec<CommitmentReport>) -> Pos
 }
 
 /// Returns a channel to the ledger whose only message withdraws funds that nobody was debited.
-fn create_unfunded_channel(liar: &Liar, source: ChainId) -> ChannelRecord {
+fn create_unfunded_channel(liar: &ByzantineNode, source: ChainId) -> ChannelRecord {
     let destination = liar.genesis.registry.chains[0].id;
     let message = Message { source, destination, recipient: THIEF, amount: 1_000_000, ..Message::default() };
     let mut queue = MountainRange::default();

@@ -14,7 +14,7 @@ use interlane_wire::sequencer::SubmitDeliveries;
 use parking_lot::Mutex;
 
 use crate::injection::{Forgery, send_forgeries};
-use crate::{Liar, Lie};
+use crate::{ByzantineNode, Lie};
 
 /// Receives what a forgery steals.
 pub(crate) const THIEF: Address = Address::repeat_byte(0xbd);
@@ -23,7 +23,7 @@ const RETAINED_DELIVERY_COUNT: usize = 4096;
 const MAX_ORIGINALS: usize = 8;
 
 struct Forger {
-    liar: Arc<Liar>,
+    liar: Arc<ByzantineNode>,
     seen: VecDeque<Arc<Delivery>>,
     /// The last genuine delivery of each queue.
     latest: BTreeMap<QueueId, Arc<Delivery>>,
@@ -32,7 +32,7 @@ struct Forger {
     replay_count: usize,
 }
 
-pub(crate) fn install(liar: &Arc<Liar>, network: &Network) {
+pub(crate) fn install(liar: &Arc<ByzantineNode>, network: &Network) {
     let shared = Arc::new(Mutex::new(Forger {
         liar: liar.clone(),
         seen: VecDeque::new(),

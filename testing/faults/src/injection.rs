@@ -16,7 +16,7 @@ use interlane_wire::base::PostDeliveries;
 use interlane_wire::sequencer::{ShareCertificates, SubmitDeliveries};
 use interlane_wire::storage::UploadBatches;
 
-use crate::Liar;
+use crate::ByzantineNode;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -36,7 +36,7 @@ impl Forgery {
     }
 }
 
-pub(crate) fn send_forgeries(liar: &Arc<Liar>, view: &Arc<BaseView>, forgeries: Vec<Forgery>) {
+pub(crate) fn send_forgeries(liar: &Arc<ByzantineNode>, view: &Arc<BaseView>, forgeries: Vec<Forgery>) {
     let Some(first) = forgeries.first().map(|forgery| forgery.delivery.clone()) else { return };
     let (registry, runtime) = (view.registry(), liar.network.runtime());
     let mut by_group: BTreeMap<u16, Vec<Forgery>> = BTreeMap::new();
@@ -72,7 +72,7 @@ pub(crate) fn send_forgeries(liar: &Arc<Liar>, view: &Arc<BaseView>, forgeries: 
 }
 
 /// Uploads one batch for each forgery, and offers the certificate to every sequencer that may lead.
-async fn certify_forgeries(liar: Arc<Liar>, view: Arc<BaseView>, storage_group: u16, forgeries: Vec<Forgery>) {
+async fn certify_forgeries(liar: Arc<ByzantineNode>, view: Arc<BaseView>, storage_group: u16, forgeries: Vec<Forgery>) {
     let create_batch = |Forgery { delivery, chain, min_anchor }| {
         let gas = delivery.compute_declared_gas();
         let batch = Batch::from_items(&[Item::Delivery(delivery)]);

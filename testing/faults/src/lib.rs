@@ -1,6 +1,6 @@
 //! Byzantine behaviour for benchmarks and simulations. The product does not depend on this crate.
 //!
-//! A [`Liar`] wraps the honest services of a node. It alters what they send, and signs false statements with the
+//! A [`ByzantineNode`] wraps the honest services of a node. It alters what they send, and signs false statements with the
 //! node's own key. Each effect is counted, also as the metric `interlane_faults_<effect>_total`.
 
 mod censorship;
@@ -48,8 +48,8 @@ pub enum Lie {
     CorruptHistory,
 }
 
-/// Controls one node's lies. The node is honest until [`Liar::set_lies`] names some.
-pub struct Liar {
+/// Controls one node's lies. The node is honest until [`ByzantineNode::set_lies`] names some.
+pub struct ByzantineNode {
     genesis: Arc<Genesis>,
     /// A second endpoint with the node's key, which the interceptors do not see.
     network: Network,
@@ -58,7 +58,7 @@ pub struct Liar {
     effects: Mutex<BTreeMap<&'static str, u64>>,
 }
 
-impl Liar {
+impl ByzantineNode {
     /// Installs the interceptors on the `network` of a node of any role.
     pub fn install(network: &Network, genesis: Arc<Genesis>) -> Result<Arc<Self>, ConfigurationError> {
         let liar = Arc::new(Self {

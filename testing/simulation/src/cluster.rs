@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use interlane_execution::Allocation;
 use interlane_execution::abi::derive_asset_address;
-use interlane_faults::Liar;
+use interlane_faults::ByzantineNode;
 use interlane_launcher::{AllocationLoader, NodeSetup, Services, Settings};
 use interlane_network::Network;
 use interlane_primitives::{
@@ -49,7 +49,7 @@ pub struct Process {
     pub runtime: Runtime,
     pub services: Arc<OnceLock<Services>>,
     /// Present if the schedule has a lie for the node.
-    pub liar: Option<Arc<Liar>>,
+    pub liar: Option<Arc<ByzantineNode>>,
 }
 
 pub struct Cluster {
@@ -137,7 +137,7 @@ impl Cluster {
         if let Some(address) = self.addresses.get(&network.node_id()) {
             network.listen(address)?;
         }
-        let liar = can_lie.then(|| Liar::install(&network, self.genesis.clone())).transpose()?;
+        let liar = can_lie.then(|| ByzantineNode::install(&network, self.genesis.clone())).transpose()?;
         let mut settings = self.settings.clone();
         settings.relayer.index = RELAYERS.iter().position(|relayer| *relayer == host).unwrap_or(0) as u16;
         let setup =

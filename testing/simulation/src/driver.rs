@@ -26,7 +26,7 @@ pub const RECOVERY_TIMEOUT_MS: u64 = 40_000;
 
 /// What the audit and the driver share.
 #[derive(Default)]
-pub struct Progress {
+pub struct DriverProgress {
     pub monitor: RefCell<Monitor>,
     pub containment: RefCell<Containment>,
     /// Describes a message that has no final outcome at the last audited height.
@@ -38,7 +38,7 @@ pub struct Driver<'a> {
     pub schedule: &'a Schedule,
     pub cluster: Cluster,
     pub clients: &'a mut Clients,
-    pub progress: &'a Progress,
+    pub progress: &'a DriverProgress,
     pub alarms: &'a Alarms,
     /// Whether the clients of a scenario create operations.
     pub has_load: bool,
@@ -54,7 +54,7 @@ impl<'a> Driver<'a> {
         schedule: &'a Schedule,
         mut cluster: Cluster,
         clients: &'a mut Clients,
-        progress: &'a Progress,
+        progress: &'a DriverProgress,
         alarms: &'a Alarms,
     ) -> anyhow::Result<Self> {
         let (injector, coverage) = (Injector::start(schedule, &mut cluster)?, BTreeMap::new());

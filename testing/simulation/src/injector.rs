@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use interlane_faults::Liar;
+use interlane_faults::ByzantineNode;
 use interlane_primitives::FaultRequest;
 use interlane_runtime::simulation::{DiskImage, LinkConfig};
 use interlane_wire::base::{PostChange, PostFault};
@@ -27,7 +27,7 @@ pub struct Injector<'a> {
     /// Taken when the first fault starts.
     backups: BTreeMap<Host, DiskImage>,
     /// Those of crashed processes too.
-    pub liars: Vec<Arc<Liar>>,
+    pub liars: Vec<Arc<ByzantineNode>>,
 }
 
 impl<'a> Injector<'a> {

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::clients::Clients;
 use crate::cluster::{Cluster, SEQUENCERS};
 use crate::committee::{CORRUPT_ROLLUP, Containment};
-use crate::driver::{Driver, Progress};
+use crate::driver::{Driver, DriverProgress};
 use crate::logging::Alarms;
 use crate::schedule::Schedule;
 
@@ -44,7 +44,7 @@ pub fn run_seed(seed: u64, skipped_faults: &[usize]) -> anyhow::Result<RunSummar
         let network = Network::from_genesis(&simulation.start_process("auditor"), &cluster.genesis, None);
         let mut auditor = Auditor::new(&network, &cluster.genesis, cluster.allocations.clone()).await?;
 
-        let progress = Progress::default();
+        let progress = DriverProgress::default();
         if let Some((_, spec)) = cluster.genesis.registry.find_chain(CORRUPT_ROLLUP) {
             auditor.exclude_chain(CORRUPT_ROLLUP);
             progress.containment.replace(Containment::new(spec));
@@ -77,7 +77,7 @@ async fn audit_heights(
     mut auditor: Auditor,
     simulation: &Simulation,
     parameters: &Parameters,
-    progress: &Progress,
+    progress: &DriverProgress,
 ) -> anyhow::Result<Auditor> {
     while !progress.has_recovered.get() {
         let (next_height, mut heights) = (auditor.replayer().height() + 1, Vec::new());

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Result;
-use interlane_faults::{Liar, Lie};
+use interlane_faults::{ByzantineNode, Lie};
 use interlane_launcher::local::LocalNode;
 use interlane_launcher::{NodeError, Services, files, run_node_with};
 use interlane_primitives::Genesis;
@@ -103,7 +103,7 @@ pub fn run_controlled_node(config_path: &Path) -> Result<()> {
         let genesis = setup.genesis.clone();
         let cuts = install_filter(&runtime);
         runtime.set_proxy_addresses(options.proxy_addresses);
-        let liar = (!options.is_honest).then(|| Liar::install(&setup.network, genesis.clone()));
+        let liar = (!options.is_honest).then(|| ByzantineNode::install(&setup.network, genesis.clone()));
         let liar = liar.transpose().map_err(NodeError::Genesis)?;
         tokio::spawn(async move {
             loop {

@@ -1,7 +1,7 @@
 //! `resume` and `cancel`.
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use interlane_client::{Cancellation, Client, ClientError, Rival, SignedTransaction, parse};
+use interlane_client::{Cancellation, Client, ClientError, ConflictingTransaction, SignedTransaction, parse};
 use interlane_primitives::Hash;
 use serde_json::json;
 
@@ -106,9 +106,10 @@ pub async fn cancel_payment(args: CancelArgs) -> Result<()> {
 }
 
 /// Returns whether no running command can sign again the payment whose transaction with `hash` has lost to `rival`.
-pub fn is_replacement_final(client: &Client, hash: Hash, rival: Rival) -> bool {
+pub fn is_replacement_final(client: &Client, hash: Hash, rival: ConflictingTransaction) -> bool {
     let is_abandoned = |record: PaymentRecord| record.transaction.hash == hash && record.holder.is_none();
-    rival == Rival::Cancellation || find_record(&PaymentStore::open(client), hash).is_some_and(is_abandoned)
+    rival == ConflictingTransaction::Cancellation
+        || find_record(&PaymentStore::open(client), hash).is_some_and(is_abandoned)
 }
 
 /// Tells the user of payments that earlier commands have left unresolved.

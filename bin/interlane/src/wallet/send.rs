@@ -2,7 +2,9 @@
 
 use alloy_primitives::keccak256;
 use anyhow::{Context, Result, bail, ensure};
-use interlane_client::{Client, ClientError, Deadline, Rival, SendRequest, TransactionReceipt, Wallet, parse};
+use interlane_client::{
+    Client, ClientError, ConflictingTransaction, Deadline, SendRequest, TransactionReceipt, Wallet, parse,
+};
 use interlane_primitives::{Address, Amount, AssetSpec, Hash};
 use serde_json::json;
 
@@ -249,7 +251,7 @@ async fn resume_interrupted(
     ));
     match payment.resume_transaction(&transaction, payer).await {
         Ok(receipt) => Ok(Some(receipt)),
-        Err(ClientError::NonceTaken { rival: Rival::Independent, .. }) => {
+        Err(ClientError::NonceTaken { rival: ConflictingTransaction::Independent, .. }) => {
             print_diagnostic(format!("transaction {} can never pay; signing again", transaction.hash));
             Ok(None)
         }

@@ -2,8 +2,8 @@
 
 use anyhow::{Context, Result, anyhow, bail};
 use interlane_client::{
-    Client, ClientError, DropReport, MessageStatus, NetworkFile, Partial, Rival, SignedTransaction, Status,
-    WalletCursor, parse,
+    Client, ClientError, ConflictingTransaction, DropReport, MessageStatus, NetworkFile, Partial, SignedTransaction,
+    Status, WalletCursor, parse,
 };
 use interlane_primitives::{AssetSpec, ChainId, Hash};
 use interlane_rpc_types::{DropReason, ErrorCode, MessageStep};
@@ -120,7 +120,7 @@ async fn find_messages(
             && !is_replacement_final(client, hash, rival)
         {
             return Err(anyhow!(REPLACEMENT_NOTE).context(UnresolvedPayment::new(hash)));
-        } else if let Some(ClientError::NonceTaken { rival: Rival::Unknown, .. }) = cause {
+        } else if let Some(ClientError::NonceTaken { rival: ConflictingTransaction::Unknown, .. }) = cause {
             delete_record(client, hash);
         } else if let Some(ClientError::NonceTaken { .. } | ClientError::TransactionReverted(_)) = cause {
             delete_record(client, hash);

@@ -140,7 +140,7 @@ impl LyingNode {
 
 #[track_caller]
 fn expect_invalid<T: std::fmt::Debug>(result: Result<T, ClientError>) {
-    assert!(matches!(result, Err(ClientError::InvalidAnswer(_))), "{result:?}");
+    assert!(matches!(result, Err(ClientError::InvalidResponse(_))), "{result:?}");
 }
 
 #[tokio::test]

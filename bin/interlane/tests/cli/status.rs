@@ -288,6 +288,6 @@ async fn a_delivery_without_its_release_proof_is_not_submitted() {
     let queue = proof.delivery.queue();
     let [alone, client] = liar.set_answers(vec![(DELIVERY, json!(Encoded(proof)))]);
     let result = alone.submit_delivery(queue, 0, interlane_client::Route::Sequencer).await;
-    assert!(matches!(result, Err(interlane_client::ClientError::InvalidAnswer(_))), "{result:?}");
+    assert!(matches!(result, Err(interlane_client::ClientError::InvalidResponse(_))), "{result:?}");
     assert_eq!(client.relay_message(sent.source, sent.id).await.unwrap().status, Status::Executed);
 }

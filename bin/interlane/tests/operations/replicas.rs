@@ -17,7 +17,7 @@ use interlane_runtime::Runtime;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders, SubscribeBase};
 use interlane_wire::sequencer::SubmitTransactions;
 use interlane_wire::storage::GetBatches;
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::http_client::HttpClient;
 use rustix::process::Signal;
@@ -262,7 +262,7 @@ fn proxy_calls<M: Method>(
     network.serve_calls(move |_, request: M| {
         let (call, alter) = (caller.call(upstream, &request, CALL_TIMEOUT), alter.clone());
         async move {
-            let mut response = call.await.map_err(|error| Refusal::Unavailable(error.to_string()))?;
+            let mut response = call.await.map_err(|error| RequestError::Unavailable(error.to_string()))?;
             alter(&mut response);
             Ok(response)
         }

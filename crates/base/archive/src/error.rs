@@ -3,7 +3,7 @@
 use interlane_follower::{FeedError, FetchError, VerificationError};
 use interlane_network::NetworkError;
 use interlane_primitives::{ChainIndex, Hash, Height, NetworkId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 /// Why the validators and storage nodes did not supply a page of the log.
 #[derive(Debug, thiserror::Error)]
@@ -36,7 +36,7 @@ impl SourceError {
             self,
             Self::BatchPruned(_)
                 | Self::Feed(FeedError::Pruned { .. })
-                | Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))
+                | Self::Fetch(FetchError::Network(NetworkError::Refused(RequestError::Pruned(_))))
         )
     }
 }

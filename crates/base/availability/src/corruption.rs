@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use interlane_primitives::{ChainId, Hash};
 use interlane_runtime::{Scan, SegmentScan};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use tracing::warn;
 
 use crate::batch_store::{BatchRecord, UNKNOWN_CHAIN};
 use crate::legacy_snapshots::{Series, copy_chain_snapshots};
 use crate::node::StorageNode;
-use crate::progress::Progress;
+use crate::progress::StorageProgress;
 use crate::repair::{POLL_INTERVAL, RepairError};
 use crate::uploads::store_records;
 use crate::{fetch_batches, fetch_snapshot_chunk};
@@ -66,7 +66,7 @@ async fn scan_batches(node: Arc<StorageNode>, mut scan: SegmentScan) {
     }
 }
 
-async fn report_corrupt_batches(node: &Arc<StorageNode>, segment: u32) -> Result<(), Refusal> {
+async fn report_corrupt_batches(node: &Arc<StorageNode>, segment: u32) -> Result<(), RequestError> {
     let digests = node.access_disk(move |node| node.batches.list_digests(segment)).await?;
     for digests in digests.chunks(MAX_PENDING_CORRUPTIONS / 2).map(<[_]>::to_vec) {
         // The next pass, which would repeat a dropped report, can be days away.
@@ -136,7 +136,7 @@ async fn fetch_replacement(node: &Arc<StorageNode>, corruption: Corruption) -> R
             else {
                 // Only a comparison with the base layer tells whether the batch was ordered and is still needed.
                 let discard_batch = move |node: &StorageNode| {
-                    *node.progress.lock() = Progress::default();
+                    *node.progress.lock() = StorageProgress::default();
                     node.has_unexpired_batches.store(false, Ordering::SeqCst);
                     let result = node.batches.discard_batch(digest);
                     node.discard_signal.notify_one();

@@ -6,13 +6,13 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interlane_primitives::{Height, NodeGroup, NodeId, Registry};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{ChainFilter, PostReadiness};
 use tracing::info;
 
 use crate::legacy_snapshots::copy_snapshots;
 use crate::node::StorageNode;
-use crate::progress::Progress;
+use crate::progress::StorageProgress;
 use crate::repair::RETRY_DELAY;
 
 /// Pause between two readiness signals.
@@ -49,7 +49,7 @@ impl StorageNode {
     }
 
     /// Makes `groups` those of the node. Its progress says nothing about an added one, so repair then starts again.
-    pub async fn adopt_groups(self: &Arc<Self>, groups: BTreeSet<u16>) -> Result<(), Refusal> {
+    pub async fn adopt_groups(self: &Arc<Self>, groups: BTreeSet<u16>) -> Result<(), RequestError> {
         if groups == *self.groups.lock() {
             return Ok(());
         }
@@ -58,9 +58,9 @@ impl StorageNode {
             let _guard = node.progress_write_lock.lock();
             let has_added_group = !groups.is_subset(&node.groups.lock());
             if has_added_group {
-                *node.progress.lock() = Progress::default();
+                *node.progress.lock() = StorageProgress::default();
                 node.has_unexpired_batches.store(false, Ordering::SeqCst);
-                node.batches.write_progress(&Progress::default())?;
+                node.batches.write_progress(&StorageProgress::default())?;
             }
             node.batches.write_groups(&groups)?;
             *node.groups.lock() = groups;

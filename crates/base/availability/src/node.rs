@@ -10,7 +10,7 @@ use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Genesis, Height, NodeGroup, NodeId, Parameters, Registry};
 use interlane_runtime::Runtime;
 use interlane_snapshot::SnapshotStore;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc};
 
@@ -19,7 +19,7 @@ use crate::corruption::Corruption;
 use crate::history::FinalizedHistory;
 use crate::legacy_snapshots::LegacySnapshots;
 use crate::membership::list_groups;
-use crate::progress::Progress;
+use crate::progress::StorageProgress;
 use crate::upload_quota::UploadQuota;
 use crate::uploads::Write;
 use crate::{Config, StartError};
@@ -42,7 +42,7 @@ pub(crate) struct StorageNode {
     pub groups: Mutex<BTreeSet<u16>>,
     /// Whether the validators have shown, before the node follows them, that it is in no group.
     pub is_idle: AtomicBool,
-    pub progress: Mutex<Progress>,
+    pub progress: Mutex<StorageProgress>,
     /// Held on a blocking thread from reading `progress` until it is written, so that no reset is overwritten.
     pub progress_write_lock: Mutex<()>,
     pub history: Mutex<Option<FinalizedHistory>>,
@@ -120,10 +120,10 @@ impl StorageNode {
     }
 
     /// Like [`Self::get_registry`], for decisions that an added rollup, a revocation or a freeze would change.
-    pub fn require_registry(&self) -> Result<Arc<Registry>, Refusal> {
+    pub fn require_registry(&self) -> Result<Arc<Registry>, RequestError> {
         (self.base.get().map(|base| base.get_view().registry().clone()))
             .or_else(|| self.start_registry.get().cloned())
-            .ok_or_else(|| Refusal::Unavailable("storage has not received the registry".into()))
+            .ok_or_else(|| RequestError::Unavailable("storage has not received the registry".into()))
     }
 
     /// Returns the current members of each group whose data this node holds.
@@ -147,10 +147,10 @@ impl StorageNode {
         registry.iter_chains().skip(1).filter(|(_, spec)| self.is_member(spec.storage_group))
     }
 
-    pub fn find_rollup<'a>(&self, registry: &'a Registry, chain: ChainId) -> Result<&'a ChainSpec, Refusal> {
+    pub fn find_rollup<'a>(&self, registry: &'a Registry, chain: ChainId) -> Result<&'a ChainSpec, RequestError> {
         (registry.chains.iter().skip(1).find(|spec| spec.id == chain))
             .filter(|spec| self.is_member(spec.storage_group))
-            .ok_or_else(|| Refusal::NotFound(format!("this node does not store chain {chain}")))
+            .ok_or_else(|| RequestError::NotFound(format!("this node does not store chain {chain}")))
     }
 
     fn is_member(&self, group: u16) -> bool {
@@ -161,7 +161,7 @@ impl StorageNode {
     pub async fn access_disk<T: Send + 'static>(
         self: &Arc<Self>,
         job: impl FnOnce(&Self) -> io::Result<T> + Send + 'static,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, RequestError> {
         let (_permit, node) = (self.disk_requests.acquire().await, self.clone());
         self.runtime().run_blocking(move || job(&node)).await.map_err(|error| convert_disk_error(&error))
     }
@@ -199,9 +199,9 @@ impl StorageNode {
     }
 }
 
-pub(crate) fn convert_disk_error(error: &io::Error) -> Refusal {
+pub(crate) fn convert_disk_error(error: &io::Error) -> RequestError {
     match error.kind() {
-        io::ErrorKind::InvalidInput => Refusal::Invalid(error.to_string()),
-        _ => Refusal::Unavailable(format!("disk error: {error}")),
+        io::ErrorKind::InvalidInput => RequestError::Invalid(error.to_string()),
+        _ => RequestError::Unavailable(format!("disk error: {error}")),
     }
 }

@@ -30,7 +30,7 @@ pub(crate) struct Pins {
 
 /// The default makes the node compare everything again.
 #[derive(Clone, Default)]
-pub(crate) struct Progress {
+pub(crate) struct StorageProgress {
     pub position: Position,
     pub gap: Option<Gap>,
     /// It is not stored, so each start checks the pins.
@@ -41,7 +41,7 @@ pub(crate) struct Progress {
     pub held_table: Option<(Height, Arc<HistoryTable>)>,
 }
 
-impl Progress {
+impl StorageProgress {
     /// Adds the blocks from the position up to `last_height` to the gap.
     pub fn extend_gap(&mut self, last_height: Height) {
         let start = self.gap.take().map_or_else(|| self.position.clone(), |gap| gap.start);

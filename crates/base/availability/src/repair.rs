@@ -10,7 +10,7 @@ use interlane_follower::{BaseBlock, BaseEvent, BaseFeed, FeedError};
 use interlane_primitives::{
     BatchInfo, ChainId, Feature, Height, InputContent, NodeId, get_fault_tolerance, get_quorum,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{ChainFilter, GetBaseStatus};
 use tracing::warn;
 
@@ -46,7 +46,7 @@ pub(crate) enum RepairError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] RequestError),
 }
 
 pub(crate) struct OrderedBatch {

@@ -24,7 +24,7 @@ impl StorageNode {
     }
 }
 
-/// Keeps [`crate::progress::Progress::pins`] current.
+/// Keeps [`crate::progress::StorageProgress::pins`] current.
 pub(crate) async fn follow_floor(node: Arc<StorageNode>) {
     loop {
         // A reset of the progress during the pass clears the flag, and voids its result.

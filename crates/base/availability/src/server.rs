@@ -7,7 +7,7 @@ use interlane_wire::storage::{
     BatchList, GetBatches, GetStoredSnapshotChunk, ListOlderSnapshots, ListStoredSnapshots, ListUnexpiredBatches,
     MAX_REQUESTED_BATCHES,
 };
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 
 use crate::corruption::Corruption;
 use crate::legacy_snapshots::Series;
@@ -32,7 +32,7 @@ pub(crate) fn register_handlers(node: &Arc<StorageNode>) {
 
 fn register_handler<M: Method, F>(node: &Arc<StorageNode>, handler: fn(Arc<StorageNode>, NodeId, M) -> F)
 where
-    F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+    F: Future<Output = Result<M::Response, RequestError>> + Send + 'static,
 {
     let shared = node.clone();
     node.network.serve_calls(move |peer, request| handler(shared.clone(), peer, request));
@@ -42,7 +42,7 @@ async fn read_batches(
     node: Arc<StorageNode>,
     peer: NodeId,
     request: GetBatches,
-) -> Result<Vec<Option<Batch>>, Refusal> {
+) -> Result<Vec<Option<Batch>>, RequestError> {
     check_limit("digest count", request.0.len(), MAX_REQUESTED_BATCHES)?;
     let _permit = node.read_permits.acquire_permit(&node.network, peer).await;
     node.access_disk(move |node| {
@@ -64,14 +64,18 @@ async fn list_batches(
     node: Arc<StorageNode>,
     peer: NodeId,
     request: ListUnexpiredBatches,
-) -> Result<BatchList, Refusal> {
+) -> Result<BatchList, RequestError> {
     if crate::membership::list_groups(&node.get_registry(), 0, peer).is_disjoint(&node.groups.lock()) {
-        return Err(Refusal::Invalid(format!("node {peer} is in none of this node's storage groups")));
+        return Err(RequestError::Invalid(format!("node {peer} is in none of this node's storage groups")));
     }
     node.access_disk(move |node| node.batches.list_batches(request.min_height, request.cursor)).await
 }
 
-async fn read_chunk(node: Arc<StorageNode>, peer: NodeId, request: GetStoredSnapshotChunk) -> Result<Bytes, Refusal> {
+async fn read_chunk(
+    node: Arc<StorageNode>,
+    peer: NodeId,
+    request: GetStoredSnapshotChunk,
+) -> Result<Bytes, RequestError> {
     let GetStoredSnapshotChunk { chain, hash } = request;
     node.find_rollup(&node.get_registry(), chain)?;
     let read_chunk = move |node: &StorageNode| {
@@ -79,12 +83,12 @@ async fn read_chunk(node: Arc<StorageNode>, peer: NodeId, request: GetStoredSnap
     };
     let _permit = node.read_permits.acquire_permit(&node.network, peer).await;
     let chunk = node.access_disk(read_chunk).await?;
-    chunk.map(Bytes::from).ok_or_else(|| Refusal::NotFound(format!("snapshot chunk {hash} of chain {chain}")))
+    chunk.map(Bytes::from).ok_or_else(|| RequestError::NotFound(format!("snapshot chunk {hash} of chain {chain}")))
 }
 
-pub(crate) fn check_limit(subject: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
+pub(crate) fn check_limit(subject: &str, actual: usize, maximum: usize) -> Result<(), RequestError> {
     if actual > maximum {
-        return Err(Refusal::Invalid(format!("{subject} is {actual}, the maximum is {maximum}")));
+        return Err(RequestError::Invalid(format!("{subject} is {actual}, the maximum is {maximum}")));
     }
     Ok(())
 }

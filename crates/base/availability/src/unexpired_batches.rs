@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use interlane_network::NetworkError;
 use interlane_primitives::{Hashable, Height, NodeId, get_quorum};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::storage::{GetBatches, ListUnexpiredBatches, ListedBatch, MAX_REQUESTED_BATCHES};
 use tokio::sync::Mutex;
 use tracing::debug;
@@ -132,7 +132,7 @@ impl BatchCopier<'_> {
             return Ok(missing);
         }
         if *byte_count > MAX_COPIED_BYTES {
-            return Err(Refusal::Invalid(format!("the listed batches exceed {MAX_COPIED_BYTES} bytes")).into());
+            return Err(RequestError::Invalid(format!("the listed batches exceed {MAX_COPIED_BYTES} bytes")).into());
         }
         let request = GetBatches(missing.iter().map(|batch| batch.digest).collect());
         let batches = self.node.network.call_with_idle_timeout(peer, &request, TRANSFER_TIMEOUT).await?;
@@ -147,7 +147,7 @@ impl BatchCopier<'_> {
             },
         ));
         if records.is_empty() {
-            return Err(Refusal::NotFound(format!("listed batch {}", missing[0].digest)).into());
+            return Err(RequestError::NotFound(format!("listed batch {}", missing[0].digest)).into());
         }
         *byte_count += records.iter().map(|record| record.batch.0.len() as u64 + BATCH_OVERHEAD_BYTES).sum::<u64>();
         missing.drain(..records.len());

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use interlane_primitives::{BatchInfo, ChainId, Hash, Height, Manifest, NodeId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 /// The debt that a sequencer may have for each chain regardless of the others. It covers the batches that wait when the
 /// chain stops.
@@ -34,7 +34,7 @@ impl UploadQuota {
     }
 
     /// Adds the batches of `manifest` to the debt of `sequencer`. [`Self::finish_upload`] must follow a success.
-    pub fn start_upload(&mut self, sequencer: NodeId, manifest: &Manifest) -> Result<(), Refusal> {
+    pub fn start_upload(&mut self, sequencer: NodeId, manifest: &Manifest) -> Result<(), RequestError> {
         let debts = self.debts.entry(sequencer).or_default();
         if manifest
             .batches
@@ -43,7 +43,7 @@ impl UploadQuota {
             && let debt = debts.values().map(|debt| debt.saturating_sub(CHAIN_ALLOWANCE_BYTES)).sum::<u64>()
             && debt > MAX_DEBT_BYTES
         {
-            return Err(Refusal::Unavailable(format!(
+            return Err(RequestError::Unavailable(format!(
                 "sequencer {sequencer} has stored {debt} bytes that were not ordered, the maximum is {MAX_DEBT_BYTES}"
             )));
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_MANIFEST_BATCHES, MAX_UPLOAD_BYTES};
 use interlane_primitives::{Hashable, NodeId, NodeSignature};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::ShareStorageSignature;
 use interlane_wire::storage::UploadBatches;
 use tokio::sync::{mpsc, oneshot};
@@ -19,14 +19,14 @@ pub(crate) const QUEUE_CAPACITY: usize = 256;
 
 pub(crate) struct Write {
     records: Vec<BatchRecord>,
-    result: oneshot::Sender<Result<(), Refusal>>,
+    result: oneshot::Sender<Result<(), RequestError>>,
 }
 
 pub(crate) async fn handle_upload(
     node: Arc<StorageNode>,
     peer: NodeId,
     upload: UploadBatches,
-) -> Result<NodeSignature, Refusal> {
+) -> Result<NodeSignature, RequestError> {
     check_upload(&node, peer, &upload)?;
     let UploadBatches { manifest, batches } = upload;
     let (hash, last_height) = (manifest.compute_hash(), manifest.expiry_height);
@@ -50,54 +50,56 @@ pub(crate) async fn handle_upload(
     Ok(signature)
 }
 
-fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Result<(), Refusal> {
+fn check_upload(node: &StorageNode, peer: NodeId, upload: &UploadBatches) -> Result<(), RequestError> {
     let (UploadBatches { manifest, batches }, registry) = (upload, node.get_registry());
     if !registry.sequencers.contains(&peer) {
-        return Err(Refusal::Invalid(format!("node {peer} is not a sequencer")));
+        return Err(RequestError::Invalid(format!("node {peer} is not a sequencer")));
     }
     if manifest.batches.len() != batches.len() {
         let (expected, actual) = (manifest.batches.len(), batches.len());
-        return Err(Refusal::Invalid(format!("wrong batch count: expected {expected}, actual {actual}")));
+        return Err(RequestError::Invalid(format!("wrong batch count: expected {expected}, actual {actual}")));
     }
     if batches.is_empty() {
-        return Err(Refusal::Invalid("the upload has no batch".into()));
+        return Err(RequestError::Invalid("the upload has no batch".into()));
     }
     check_limit("batch count", batches.len(), MAX_MANIFEST_BATCHES)?;
     check_limit("upload size", batches.iter().map(|batch| batch.0.len()).sum(), MAX_UPLOAD_BYTES)?;
     // While the validators cannot vote after a move, their disks may still be replaced by an earlier copy.
     let head_height = node
         .find_head_height()
-        .ok_or_else(|| Refusal::Unavailable("storage has not reached the head of the base layer".into()))?;
+        .ok_or_else(|| RequestError::Unavailable("storage has not reached the head of the base layer".into()))?;
     // An unbounded expiry would keep the segment from ever being deleted.
     let expiry_height = manifest.expiry_height;
     let maximum = node.parameters().get_max_expiry_height(head_height);
     if expiry_height > maximum {
-        return Err(Refusal::Unavailable(format!("expiry_height is {expiry_height}, the maximum is {maximum}")));
+        return Err(RequestError::Unavailable(format!("expiry_height is {expiry_height}, the maximum is {maximum}")));
     }
     if expiry_height < head_height {
-        return Err(Refusal::Invalid(format!("expiry_height is {expiry_height}, below the head at {head_height}")));
+        return Err(RequestError::Invalid(format!(
+            "expiry_height is {expiry_height}, below the head at {head_height}"
+        )));
     }
     for (info, batch) in manifest.batches.iter().zip(batches) {
         let (chain, group) = (info.chain, manifest.storage_group);
         if node.find_rollup(&registry, chain)?.storage_group != group {
-            return Err(Refusal::Invalid(format!("chain {chain} is not in storage group {group}")));
+            return Err(RequestError::Invalid(format!("chain {chain} is not in storage group {group}")));
         }
         check_limit("batch size", batch.0.len(), MAX_BATCH_BYTES)?;
         let (expected, actual) = ((info.digest, info.usage.bytes), (batch.compute_hash(), batch.0.len() as u64));
         if expected != actual {
             let message = format!("wrong digest or size of a batch: expected {expected:?}, actual {actual:?}");
-            return Err(Refusal::Invalid(message));
+            return Err(RequestError::Invalid(message));
         }
     }
     Ok(())
 }
 
 /// Returns once `records` are durable.
-pub(crate) async fn store_records(node: &StorageNode, records: Vec<BatchRecord>) -> Result<(), Refusal> {
+pub(crate) async fn store_records(node: &StorageNode, records: Vec<BatchRecord>) -> Result<(), RequestError> {
     let (result, receiver) = oneshot::channel();
     // Each sequencer's quota bounds what waits here, so a full queue refuses nobody.
     node.writes.send(Write { records, result }).await.ok();
-    receiver.await.map_err(|_| Refusal::Unavailable("the node is stopping".into()))?
+    receiver.await.map_err(|_| RequestError::Unavailable("the node is stopping".into()))?
 }
 
 /// Gives all waiting writes one append and one sync.

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 
 use crate::LogError;
 use crate::certificate::Scheme;
-use crate::progress::Progress;
+use crate::progress::ConsensusProgress;
 
 /// The last index of an epoch whose end is not known.
 const OPEN_END: u64 = u64::MAX - 1;
@@ -82,11 +82,11 @@ impl Provider for ProvenEpochs {
 pub(crate) struct TentativeEnd {
     epoch: Arc<ValidatorEpoch>,
     last_index: Arc<AtomicU64>,
-    progress: Arc<Progress>,
+    progress: Arc<ConsensusProgress>,
 }
 
 impl TentativeEnd {
-    pub fn new(epoch: Arc<ValidatorEpoch>, progress: Arc<Progress>) -> Self {
+    pub fn new(epoch: Arc<ValidatorEpoch>, progress: Arc<ConsensusProgress>) -> Self {
         Self { epoch, last_index: Arc::new(OPEN_END.into()), progress }
     }
 

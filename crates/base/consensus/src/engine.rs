@@ -24,7 +24,7 @@ use crate::boundaries::ProvenEpochs;
 use crate::certificate::{Scheme, decode_finalization};
 use crate::entry::Entry;
 use crate::epoch_engine::EpochEngine;
-use crate::progress::{EntryReporter, Progress};
+use crate::progress::{ConsensusProgress, EntryReporter};
 use crate::rejoin::StopDelay;
 use crate::transfer::EntryTransfer;
 use crate::vote_mark::VoteMark;
@@ -55,7 +55,7 @@ pub(crate) struct Engine {
     pub vote_queue: VoteQueue,
     pub stop_delay: Arc<StopDelay>,
     pub page_cache: CacheRef,
-    pub progress: Arc<Progress>,
+    pub progress: Arc<ConsensusProgress>,
     blobs: BlobStore,
 }
 

@@ -47,7 +47,7 @@ pub use store::has_unpruned_log;
 
 use crate::certificate::{decode_finalization, encode_finalization};
 use crate::peers::Peers;
-use crate::progress::Progress;
+use crate::progress::ConsensusProgress;
 use crate::repair::Repair;
 use crate::store::EntryStore;
 use crate::transfer::EntryTransfer;
@@ -128,7 +128,7 @@ pub struct CommittedEntry {
 #[derive(Clone)]
 pub struct Log {
     marshal: engine::Marshal,
-    progress: Arc<Progress>,
+    progress: Arc<ConsensusProgress>,
     transfer: Arc<EntryTransfer>,
     repair: Arc<Repair>,
     config: Arc<Config>,
@@ -147,7 +147,7 @@ impl Log {
             if config.timeout_margin.is_zero() {
                 return Err(LogError::ZeroTimeoutMargin);
             }
-            let progress = Arc::new(Progress::default());
+            let progress = Arc::new(ConsensusProgress::default());
             let directory = network.runtime().open_directory(LOG_DIRECTORY)?;
             let store = Arc::new(EntryStore::open(directory, config.pruned_index)?);
             let copied_index = store.read_copied_index()?;

@@ -29,7 +29,7 @@ use crate::vote_mark::{VoteId, VoteKind};
 const ACKNOWLEDGEMENT_BATCH_SIZE: usize = 4;
 
 #[derive(Default)]
-pub(crate) struct Progress {
+pub(crate) struct ConsensusProgress {
     /// The highest index that is known to be committed. It is also signalled whenever an entry has been stored.
     pub tip_index: Watch<u64>,
     /// Marshal has been told that the entries up to this index are processed, and prunes none above it.
@@ -50,7 +50,7 @@ pub(crate) struct Progress {
     acknowledgements: Mutex<Vec<Exact>>,
 }
 
-impl Progress {
+impl ConsensusProgress {
     pub fn is_epoch_end(&self, index: u64) -> bool {
         self.epoch_end_index.load(Ordering::Relaxed) == index
     }
@@ -97,7 +97,7 @@ impl EpochProgress {
 
 /// Receives marshal's updates. Readers pull entries by index, so an acknowledgement promises nothing about them.
 #[derive(Clone)]
-pub(crate) struct EntryReporter(pub Arc<Progress>, pub Arc<EntryStore>);
+pub(crate) struct EntryReporter(pub Arc<ConsensusProgress>, pub Arc<EntryStore>);
 
 impl Reporter for EntryReporter {
     type Activity = Update<Entry>;

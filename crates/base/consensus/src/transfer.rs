@@ -11,14 +11,14 @@ use commonware_codec::EncodeSize;
 use interlane_handovers::Handovers;
 use interlane_network::Network;
 use interlane_primitives::{Block, Hash, Hashable, Header, NodeId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetLogEntries, LogEntry, MAX_LOG_ENTRIES};
 use tokio::sync::Mutex;
 
 use crate::certificate::{Finalization, decode_finalization, encode_finalization};
 use crate::entry::Entry;
 use crate::peers::Peers;
-use crate::progress::Progress;
+use crate::progress::ConsensusProgress;
 use crate::store::{ArchivedValue, EntryStore};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -30,7 +30,7 @@ pub(crate) struct EntryTransfer {
     pub peers: Peers,
     pub handovers: Handovers,
     pub store: Arc<EntryStore>,
-    pub progress: Arc<Progress>,
+    pub progress: Arc<ConsensusProgress>,
 }
 
 impl EntryTransfer {
@@ -45,10 +45,10 @@ impl EntryTransfer {
             let indexes = Vec::from_iter(request.indexes.iter().copied().take(MAX_LOG_ENTRIES));
             let request = GetLogEntries { indexes, ..request };
             async move {
-                let lock = lock.ok_or_else(|| Refusal::Invalid(format!("node {peer} is not a validator")))?;
+                let lock = lock.ok_or_else(|| RequestError::Invalid(format!("node {peer} is not a validator")))?;
                 let _guard = lock.lock().await;
                 let answer = runtime.run_blocking(move || transfer.read_answer(&request)).await;
-                answer.map_err(|_| Refusal::Unavailable("the validator cannot read its log".into()))
+                answer.map_err(|_| RequestError::Unavailable("the validator cannot read its log".into()))
             }
         });
     }

@@ -15,7 +15,7 @@ use interlane_primitives::{
 use interlane_runtime::{ExitRequest, Runtime, Task};
 use interlane_settlement::ConfigurationError;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, GetCheckpoint, GetHeaders};
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tracing::debug;
@@ -275,7 +275,7 @@ impl BaseClient {
         // After a temporary refusal, another attempt may succeed before an unreachable validator times out.
         let should_give_up = |errors: &[&FetchError], unfinished_count| {
             let is_temporary =
-                |error: &&_| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Unavailable(_))));
+                |error: &&_| matches!(error, FetchError::Network(NetworkError::Refused(RequestError::Unavailable(_))));
             unfinished_count <= max_faulty_count && errors.iter().any(is_temporary)
         };
         let result = network.hedge_requests::<M, _, _, _>(validators, attempt, should_give_up).await;

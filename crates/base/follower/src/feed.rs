@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt};
 use interlane_network::{NetworkError, Subscription};
 use interlane_primitives::{NodeId, ValidatorEpoch, get_fault_tolerance};
 use interlane_runtime::{Instant, Sleep};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{CompressedBaseUpdate, GetBaseStatus, SubscribeBase, SubscribeCompressedBase};
 use tracing::{debug, warn};
 
@@ -366,7 +366,7 @@ impl BaseFeed {
             self.failures.len() == self.epoch.validators.len()
                 && self.failures.values().filter(|error| has_cause(error)).count() >= self.count_with_one_correct()
         };
-        if is_confirmed(|error| matches!(error, FetchError::Network(NetworkError::Refused(Refusal::Pruned(_))))) {
+        if is_confirmed(|error| matches!(error, FetchError::Network(NetworkError::Refused(RequestError::Pruned(_))))) {
             Err(FeedError::Pruned { height: self.view.to_subscription().start_height })
         } else if is_confirmed(|error| matches!(error, FetchError::Verification(_))) {
             Err(FeedError::Diverged { height: self.view.head().header.height, hash: self.view.head().hash })

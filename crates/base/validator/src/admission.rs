@@ -10,25 +10,25 @@ use interlane_primitives::{
     hash_totals,
 };
 use interlane_settlement::{Settlement, SettlementError, preview_change};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{CompressedAttestation, PostChange, PostFault, PostLedgerTransactions};
 
 use crate::pools::LedgerTransaction;
 use crate::signatures::{get_signed_hash, iter_slot_signatures};
 use crate::validator::Validator;
 
-fn refuse_invalid(error: impl ToString) -> Refusal {
-    Refusal::Invalid(error.to_string())
+fn refuse_invalid(error: impl ToString) -> RequestError {
+    RequestError::Invalid(error.to_string())
 }
 
 /// Checks that the anchor of the block after `head` has rules that can decode `item`.
-fn check_forced_item(item: &Item, head: &Settlement) -> Result<(), Refusal> {
+fn check_forced_item(item: &Item, head: &Settlement) -> Result<(), RequestError> {
     let version = head.registry().rules.get_version_at(head.header().finalized.height);
     check_item_version(item, version).map_err(refuse_invalid)
 }
 
 impl Validator {
-    pub fn admit_slot(&self, peer: NodeId, slot: &Arc<Slot>) -> Result<(), Refusal> {
+    pub fn admit_slot(&self, peer: NodeId, slot: &Arc<Slot>) -> Result<(), RequestError> {
         self.check_sequencer(slot.header.signature.signer)?;
         let byte_count = codec::get_encoded_length(slot);
         if byte_count > MAX_SLOT_BYTES {
@@ -50,7 +50,7 @@ impl Validator {
 
     /// Only a verifier may post its attestation. The signature does not cover the releases, so another node could alter
     /// them, or replay old attestations to evict the current one.
-    pub fn check_attester(&self, peer: NodeId, request: &CompressedAttestation) -> Result<(), Refusal> {
+    pub fn check_attester(&self, peer: NodeId, request: &CompressedAttestation) -> Result<(), RequestError> {
         let signer = request.attestation.signature.signer;
         if signer != peer {
             return Err(refuse_invalid(format!("the attestation of {signer} was posted by {peer}")));
@@ -62,7 +62,7 @@ impl Validator {
 
     /// Admits a `request` of `signer` that has passed [`Self::check_attester`]. Reports of frozen chains, and of those
     /// that the signer does not verify, are skipped, so that a registry change drops no other.
-    pub fn admit_attestation(&self, signer: NodeId, request: CompressedAttestation) -> Result<(), Refusal> {
+    pub fn admit_attestation(&self, signer: NodeId, request: CompressedAttestation) -> Result<(), RequestError> {
         let (reports, attestation) = (request.decode_reports().map_err(refuse_invalid)?, request.attestation);
         let hashes = &attestation.value.commitment_hashes;
         let head = self.get_head();
@@ -96,7 +96,7 @@ impl Validator {
     }
 
     /// Only the voter may post its vote, or anyone could keep an old one from expiring.
-    pub fn admit_vote(&self, peer: NodeId, vote: Signed<EpochVote>) -> Result<(), Refusal> {
+    pub fn admit_vote(&self, peer: NodeId, vote: Signed<EpochVote>) -> Result<(), RequestError> {
         self.check_sequencer(peer)?;
         if vote.signature.signer != peer {
             return Err(refuse_invalid(format!("the vote of {} was posted by {peer}", vote.signature.signer)));
@@ -106,7 +106,7 @@ impl Validator {
         Ok(())
     }
 
-    pub fn admit_equivocation(&self, slots: Box<[Signed<SlotHeader>; 2]>) -> Result<(), Refusal> {
+    pub fn admit_equivocation(&self, slots: Box<[Signed<SlotHeader>; 2]>) -> Result<(), RequestError> {
         let [first, second] = &*slots;
         let get_position = |slot: &Signed<SlotHeader>| (slot.signature.signer, slot.value.epoch_id, slot.value.number);
         if get_position(first) != get_position(second) || first.value == second.value {
@@ -121,7 +121,7 @@ impl Validator {
     }
 
     /// Admits a `request` of the validator `peer`. It recovers each new transaction's sender.
-    pub fn admit_ledger_transactions(&self, peer: NodeId, request: PostLedgerTransactions) -> Result<(), Refusal> {
+    pub fn admit_ledger_transactions(&self, peer: NodeId, request: PostLedgerTransactions) -> Result<(), RequestError> {
         let (head, mut decoded) = (self.get_head(), Vec::new());
         let decoding_result = apply_to_all(request.0, |raw| {
             if !self.pools.forced.lock().renew_transaction(peer, &raw, head.settlement.header().height) {
@@ -138,7 +138,7 @@ impl Validator {
         decoding_result.and(apply_to_all(UnrecoveredTransaction::recover_all(decoded).collect(), admit_transaction))
     }
 
-    pub fn admit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+    pub fn admit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), RequestError> {
         if self.pools.forced.lock().deliveries.is_duplicate(&delivery) {
             return Ok(());
         }
@@ -156,17 +156,17 @@ impl Validator {
         let hash = chain.get_block(height).map_or(header.hash, |block| block.hash);
         proven.check_header(hash, header.header.chains_root).map_err(refuse_invalid)?;
         self.pools.forced.lock().deliveries.insert(proven).map_err(|error| match error {
-            DeliveryError::PoolFull { .. } => Refusal::Unavailable(error.to_string()),
+            DeliveryError::PoolFull { .. } => RequestError::Unavailable(error.to_string()),
             _ => refuse_invalid(error),
         })
     }
 
     /// Admits the registry's next change, and passes it on to the other validators.
-    pub fn admit_change(&self, approved: ApprovedChange) -> Result<(), Refusal> {
+    pub fn admit_change(&self, approved: ApprovedChange) -> Result<(), RequestError> {
         if self.pools.control.lock().get_change(approved.change.sequence) == Some(&approved) {
             return Ok(());
         }
-        self.check_head_is_current().map_err(Refusal::Unavailable)?;
+        self.check_head_is_current().map_err(RequestError::Unavailable)?;
         self.check_change(&approved).map_err(refuse_invalid)?;
         if self.pools.control.lock().insert_change(approved.clone())? {
             self.network.broadcast(&self.list_proposers(), &PostChange(approved));
@@ -193,7 +193,7 @@ impl Validator {
     }
 
     /// Admits a fault request, and passes it on to the other validators.
-    pub fn admit_fault(&self, request: Signed<FaultRequest>) -> Result<(), Refusal> {
+    pub fn admit_fault(&self, request: Signed<FaultRequest>) -> Result<(), RequestError> {
         let head = self.get_head();
         let depths = 1..=self.genesis.parameters.finality_depth;
         let timestamp_ms = head.settlement.get_next_interval_ms();
@@ -209,19 +209,19 @@ impl Validator {
         Ok(())
     }
 
-    pub fn check_validator(&self, peer: NodeId) -> Result<(), Refusal> {
+    pub fn check_validator(&self, peer: NodeId) -> Result<(), RequestError> {
         let is_validator = peer == self.network.node_id() || self.log.is_replica(peer);
         is_validator.then_some(()).ok_or_else(|| refuse_invalid(format!("node {peer} is not a validator")))
     }
 
-    pub fn check_sequencer(&self, node: NodeId) -> Result<(), Refusal> {
+    pub fn check_sequencer(&self, node: NodeId) -> Result<(), RequestError> {
         let may_lead = self.get_head().settlement.registry().leaders().contains(&node);
         may_lead.then_some(()).ok_or_else(|| refuse_invalid(SettlementError::UnknownSequencer(node)))
     }
 
     /// Establishes whose quota `signed` uses. The connection has authenticated `peer`, so a signer that posts for
     /// itself needs no check yet: a bad signature displaces only its own operations.
-    fn authenticate_signer<T: Hashable>(&self, peer: NodeId, signed: &Signed<T>) -> Result<(), Refusal> {
+    fn authenticate_signer<T: Hashable>(&self, peer: NodeId, signed: &Signed<T>) -> Result<(), RequestError> {
         if signed.signature.signer != peer {
             signed.verify(&self.signatures).map_err(refuse_invalid)?;
         }
@@ -230,7 +230,10 @@ impl Validator {
 }
 
 /// Calls `admit` for every item, also after a refusal, and returns the first refusal.
-pub(crate) fn apply_to_all<T>(items: Vec<T>, mut admit: impl FnMut(T) -> Result<(), Refusal>) -> Result<(), Refusal> {
+pub(crate) fn apply_to_all<T>(
+    items: Vec<T>,
+    mut admit: impl FnMut(T) -> Result<(), RequestError>,
+) -> Result<(), RequestError> {
     let mut result = Ok(());
     for item in items {
         result = result.and(admit(item));

@@ -2,7 +2,7 @@
 
 use interlane_primitives::{BlockInput, Bytes, ChainIndex, Height, NodeId, codec};
 use interlane_settlement::{Settlement, SettlementError};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{GetInputs, HistoryProof, PostHistorySignals};
 
 use crate::admission::apply_to_all;
@@ -17,11 +17,11 @@ const MAX_SEARCHED_BLOCKS: usize = 4 * SNAPSHOT_INTERVAL as usize;
 
 impl Validator {
     /// Only the signer may post its signals, so that no replay can displace a newer one.
-    pub fn admit_history_signals(&self, peer: NodeId, request: PostHistorySignals) -> Result<(), Refusal> {
+    pub fn admit_history_signals(&self, peer: NodeId, request: PostHistorySignals) -> Result<(), RequestError> {
         let head = self.get_head();
         apply_to_all(request.0, |signal| {
             if signal.signature.signer != peer {
-                return Err(Refusal::Invalid(format!(
+                return Err(RequestError::Invalid(format!(
                     "the signal of {} was posted by {peer}",
                     signal.signature.signer
                 )));
@@ -30,22 +30,22 @@ impl Validator {
                 Ok(()) => self.pools.history.lock().insert_signal(signal),
                 // A signer repeats its claim until it has seen the finalized record.
                 Err(SettlementError::InvalidHistoryClaim(_)) => {}
-                Err(error) => return Err(Refusal::Invalid(error.to_string())),
+                Err(error) => return Err(RequestError::Invalid(error.to_string())),
             }
             Ok(())
         })
     }
 
     /// It answers while the log is halted too, because a validator that must rejoin needs the floor.
-    pub fn prove_history(&self) -> Result<HistoryProof, Refusal> {
+    pub fn prove_history(&self) -> Result<HistoryProof, RequestError> {
         let finalized = self.chain.read().finalized.clone();
         Ok(HistoryProof { finality: self.prove_finality(finalized.header)?, history: finalized.history })
     }
 
     /// Returns the encoded state after the finalized block at `height`.
-    pub fn get_settlement_state(&self, height: Height) -> Result<Bytes, Refusal> {
+    pub fn get_settlement_state(&self, height: Height) -> Result<Bytes, RequestError> {
         if !height.is_multiple_of(SNAPSHOT_INTERVAL) {
-            return Err(Refusal::Invalid(format!("height {height} is not a multiple of {SNAPSHOT_INTERVAL}")));
+            return Err(RequestError::Invalid(format!("height {height} is not a multiple of {SNAPSHOT_INTERVAL}")));
         }
         let chain = self.chain.read();
         let (finalized_height, recent) = (chain.finalized.header.height, chain.get_block(height).cloned());
@@ -55,18 +55,18 @@ impl Validator {
             _ if height > finalized_height => Err(refuse_unfinalized(height)),
             Some(settlement) => Ok(settlement.encode_snapshot().into()),
             None if height < pruned_height => {
-                Err(Refusal::Pruned(format!("base height {height} is below the oldest state, at {pruned_height}")))
+                Err(RequestError::Pruned(format!("base height {height} is below the oldest state, at {pruned_height}")))
             }
             None => Ok(self.archive.read_snapshot(height).map_err(convert_read_error)?.into()),
         }
     }
 
-    pub fn get_settlement(&self, height: Height) -> Result<Settlement, Refusal> {
+    pub fn get_settlement(&self, height: Height) -> Result<Settlement, RequestError> {
         let state = self.get_settlement_state(height)?;
         Settlement::decode_snapshot(&state).map_err(|error| convert_read_error(std::io::Error::other(error)))
     }
 
-    pub fn get_inputs(&self, request: GetInputs) -> Result<Vec<BlockInput>, Refusal> {
+    pub fn get_inputs(&self, request: GetInputs) -> Result<Vec<BlockInput>, RequestError> {
         let GetInputs { chain, first_number, last_number } = request;
         let mut inputs = self.read_pinned_inputs(&request)?;
         if inputs.is_empty() {
@@ -74,12 +74,12 @@ impl Validator {
         }
         if inputs.first().is_none_or(|input| input.number != last_number) {
             let cause = format!("the validator lacks inputs {first_number} to {last_number} of chain index {chain}");
-            return Err(Refusal::NotFound(cause));
+            return Err(RequestError::NotFound(cause));
         }
         Ok(inputs)
     }
 
-    fn read_pinned_inputs(&self, request: &GetInputs) -> Result<Vec<BlockInput>, Refusal> {
+    fn read_pinned_inputs(&self, request: &GetInputs) -> Result<Vec<BlockInput>, RequestError> {
         let (mut inputs, mut byte_count) = (Vec::new(), 0);
         for number in (request.first_number..=request.last_number).rev() {
             let input = self.archive.read_pinned_input(request.chain, number).map_err(convert_read_error)?;
@@ -94,7 +94,7 @@ impl Validator {
     fn search_inputs(
         &self,
         &GetInputs { chain, first_number, last_number }: &GetInputs,
-    ) -> Result<Vec<BlockInput>, Refusal> {
+    ) -> Result<Vec<BlockInput>, RequestError> {
         let heights = self.archive.get_pruned_height() + 1..=self.find_input_bound(chain, last_number)?;
         let (mut inputs, mut byte_count) = (Vec::<BlockInput>::new(), 0);
         for height in heights.rev().take(MAX_SEARCHED_BLOCKS) {
@@ -115,7 +115,7 @@ impl Validator {
     }
 
     /// Returns the lowest snapshot height at which `chain` has input `number`, or else the finalized height.
-    fn find_input_bound(&self, chain: ChainIndex, number: u64) -> Result<Height, Refusal> {
+    fn find_input_bound(&self, chain: ChainIndex, number: u64) -> Result<Height, RequestError> {
         let finalized_height = self.chain.read().finalized.header.height;
         let mut indexes =
             self.archive.get_pruned_height() / SNAPSHOT_INTERVAL..finalized_height / SNAPSHOT_INTERVAL + 1;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_primitives::{NodeGroup, NodeId, Readiness, Signed, ValidatorEpoch};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::PostReadiness;
 
 use crate::validator::Validator;
@@ -82,12 +82,15 @@ impl Validator {
     }
 
     /// Only the signer may post its signal, so that no replay can displace a newer one.
-    pub fn admit_readiness(&self, peer: NodeId, signal: Signed<Readiness>) -> Result<(), Refusal> {
+    pub fn admit_readiness(&self, peer: NodeId, signal: Signed<Readiness>) -> Result<(), RequestError> {
         if signal.signature.signer != peer {
-            return Err(Refusal::Invalid(format!("the signal of {} was posted by {peer}", signal.signature.signer)));
+            return Err(RequestError::Invalid(format!(
+                "the signal of {} was posted by {peer}",
+                signal.signature.signer
+            )));
         }
         let result = self.get_head().settlement.check_readiness(&signal, &self.signatures);
-        result.map_err(|error| Refusal::Invalid(error.to_string()))?;
+        result.map_err(|error| RequestError::Invalid(error.to_string()))?;
         self.pools.control.lock().insert_readiness(signal, self.runtime().now());
         Ok(())
     }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use interlane_follower::FetchError;
 use interlane_primitives::{BlockRef, ChainIndex, Hash, Hashable, Header, Height, HistoryTable, InputCursor};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{GetHeaders, GetInputs};
 
 use crate::archive::HeaderRecord;
@@ -21,7 +21,7 @@ pub(crate) enum PinError {
     #[error(transparent)]
     Fetch(#[from] FetchError),
     #[error(transparent)]
-    Read(#[from] Refusal),
+    Read(#[from] RequestError),
     #[error(transparent)]
     Disk(#[from] io::Error),
 }
@@ -116,7 +116,7 @@ impl Validator {
     }
 
     /// Returns the canonical header at `height`, which may be a pinned one without a certificate.
-    pub fn read_any_header(&self, height: Height) -> Result<HeaderRecord, Refusal> {
+    pub fn read_any_header(&self, height: Height) -> Result<HeaderRecord, RequestError> {
         self.get_header(height).or_else(|refusal| {
             let header = self.archive.read_pinned_header(height).map_err(convert_read_error)?.ok_or(refusal)?;
             Ok(HeaderRecord { hash: header.compute_hash(), header, certificate: None })

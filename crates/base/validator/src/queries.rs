@@ -6,7 +6,7 @@ use interlane_network::Publisher;
 use interlane_primitives::{
     Block, ChainIndex, ChainRecord, Feature, FinalityProof, Header, Height, Inclusion, NodeId, codec,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{
     BaseStatus, BaseUpdate, ChainFilter, Checkpoint, GetBlocks, GetCheckpoint, GetHeaders, SubscribeBase,
 };
@@ -36,7 +36,7 @@ impl Validator {
         peer: NodeId,
         request: SubscribeBase,
         mut publisher: Publisher<BaseUpdate>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         let start_height = request.start_height.max(1);
         let mut last_sent: Option<Arc<CommittedBlock>> = None;
         loop {
@@ -57,7 +57,7 @@ impl Validator {
         peer: NodeId,
         start_height: Height,
         last_sent: Option<&CommittedBlock>,
-    ) -> Result<Option<Arc<CommittedBlock>>, Refusal> {
+    ) -> Result<Option<Arc<CommittedBlock>>, RequestError> {
         let mut height = {
             let chain = self.chain.read();
             let height = last_sent
@@ -84,12 +84,12 @@ impl Validator {
         self.run_query(peer, read_block).await
     }
 
-    pub fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, Refusal> {
+    pub fn get_block(&self, height: Height) -> Result<Arc<CommittedBlock>, RequestError> {
         let recent = self.chain.read().get_block(height).cloned();
         recent.map_or_else(|| self.read_archived_block(height).map(Arc::new), Ok)
     }
 
-    pub fn get_checkpoint(&self, request: GetCheckpoint) -> Result<Checkpoint, Refusal> {
+    pub fn get_checkpoint(&self, request: GetCheckpoint) -> Result<Checkpoint, RequestError> {
         let finalized = self.chain.read().finalized.clone();
         let has_committed_snapshot = |height: Height| {
             height.is_multiple_of(SNAPSHOT_INTERVAL)
@@ -97,7 +97,7 @@ impl Validator {
         };
         let (header, chains) = match request.height {
             None => {
-                self.check_head_is_current().map_err(Refusal::Unavailable)?;
+                self.check_head_is_current().map_err(RequestError::Unavailable)?;
                 (finalized.header.clone(), prove_records(&finalized, &request.chains))
             }
             Some(0) => {
@@ -127,7 +127,7 @@ impl Validator {
     }
 
     /// Links the finalized `header` to the first certified header that names it, or a descendant, as finalized.
-    pub fn prove_finality(&self, header: Header) -> Result<FinalityProof, Refusal> {
+    pub fn prove_finality(&self, header: Header) -> Result<FinalityProof, RequestError> {
         let height = header.height;
         let mut witness = self.get_header(height + 1)?;
         while witness.header.finalized.height < height || witness.certificate.is_none() {
@@ -141,7 +141,7 @@ impl Validator {
         Ok(FinalityProof { headers, certificate: witness.certificate.unwrap_or_default() })
     }
 
-    pub fn get_headers(&self, GetHeaders { last, count }: GetHeaders) -> Result<Vec<Header>, Refusal> {
+    pub fn get_headers(&self, GetHeaders { last, count }: GetHeaders) -> Result<Vec<Header>, RequestError> {
         let mut headers = Vec::<Header>::new();
         for height in (0..=last.height).rev().take(count.min(MAX_HEADERS_PER_ANSWER) as usize) {
             let expected_hash = headers.last().map_or(last.hash, |child| child.parent_hash);
@@ -149,7 +149,10 @@ impl Validator {
                 Ok(record) if record.hash == expected_hash => headers.push(record.header),
                 _ if !headers.is_empty() => break,
                 Ok(_) => {
-                    return Err(Refusal::NotFound(format!("block {} at height {height} is not canonical", last.hash)));
+                    return Err(RequestError::NotFound(format!(
+                        "block {} at height {height} is not canonical",
+                        last.hash
+                    )));
                 }
                 Err(refusal) => return Err(refusal),
             }
@@ -158,7 +161,7 @@ impl Validator {
     }
 
     /// Returns no block if `start_height` is not finalized yet.
-    pub async fn get_blocks(self: Arc<Self>, peer: NodeId, request: GetBlocks) -> Result<Vec<Block>, Refusal> {
+    pub async fn get_blocks(self: Arc<Self>, peer: NodeId, request: GetBlocks) -> Result<Vec<Block>, RequestError> {
         // Bodies are read through the actor that also stores proposals, so few reads may wait there at once.
         let _permit = self.query_permits.0.acquire_permit(&self.network, peer).await;
         let finalized_height = self.chain.read().finalized.header.height;
@@ -167,7 +170,7 @@ impl Validator {
         {
             let entry = self.log.get_entry(self.get_header(height)?.header.log_index).await;
             let entry =
-                entry.ok_or_else(|| Refusal::NotFound(format!("the log has no body for base height {height}")))?;
+                entry.ok_or_else(|| RequestError::NotFound(format!("the log has no body for base height {height}")))?;
             byte_count += codec::get_encoded_length(&entry.block);
             blocks.push(Arc::unwrap_or_clone(entry.block));
             if byte_count >= MAX_BLOCK_ANSWER_BYTES {
@@ -178,8 +181,8 @@ impl Validator {
     }
 }
 
-pub(crate) fn refuse_unfinalized(height: Height) -> Refusal {
-    Refusal::Unavailable(format!("the validator has not finalized base height {height}"))
+pub(crate) fn refuse_unfinalized(height: Height) -> RequestError {
+    RequestError::Unavailable(format!("the validator has not finalized base height {height}"))
 }
 
 fn prove_records(state: &FinalizedState, filter: &ChainFilter) -> Vec<Inclusion<ChainRecord>> {

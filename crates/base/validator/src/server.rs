@@ -12,7 +12,7 @@ use interlane_wire::base::{
     MAX_CHANGE_OPERATIONS, PostChange, PostDeliveries, PostEpochVote, PostEquivocation, PostFault,
     PostLedgerTransactions, PostReadiness, PostSlots,
 };
-use interlane_wire::{Method, Refusal, Undecoded};
+use interlane_wire::{Method, RequestError, Undecoded};
 use parking_lot::Mutex;
 
 use crate::admission::apply_to_all;
@@ -66,8 +66,8 @@ enum Route<M> {
     Thread,
 }
 
-type Routing<M> = Result<Route<M>, Refusal>;
-type Handler<M> = fn(&Validator, NodeId, M) -> Result<<M as Method>::Response, Refusal>;
+type Routing<M> = Result<Route<M>, RequestError>;
+type Handler<M> = fn(&Validator, NodeId, M) -> Result<<M as Method>::Response, RequestError>;
 
 /// Another signer's slot needs a check of its signature.
 fn route_slots(validator: &Validator, peer: NodeId, request: &Undecoded<PostSlots>) -> Routing<PostSlots> {
@@ -94,7 +94,9 @@ fn route_attestation(
 fn route_change(_: &Validator, _: NodeId, request: &Undecoded<PostChange>) -> Routing<PostChange> {
     match request.peek_operation_count() {
         0..=MAX_CHANGE_OPERATIONS => Ok(Route::Thread),
-        count => Err(Refusal::Invalid(format!("operation count is {count}, the maximum is {MAX_CHANGE_OPERATIONS}"))),
+        count => {
+            Err(RequestError::Invalid(format!("operation count is {count}, the maximum is {MAX_CHANGE_OPERATIONS}")))
+        }
     }
 }
 
@@ -156,7 +158,7 @@ fn serve_ledger_transactions(validator: &Arc<Validator>) {
 }
 
 /// The sender of a notification never sees its refusal, so refusals are counted here.
-fn record_refusal<M: Method>(peer: NodeId, refusal: &Refusal) {
+fn record_refusal<M: Method>(peer: NodeId, refusal: &RequestError) {
     metrics::counter!("interlane_base_refused_requests_total", "method" => M::NAME).increment(1);
     tracing::debug!(%peer, method = M::NAME, %refusal, "request refused");
 }

@@ -15,7 +15,7 @@ use interlane_consensus::MAX_CERTIFICATE_DISTANCE;
 use interlane_primitives::{Hashable, Header, Height, NodeId, get_fault_tolerance};
 use interlane_runtime::catch_panic;
 use interlane_settlement::{Settlement, SettlementError};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{
     CertifiedHeader, GetHistoryTable, GetSettlementSnapshot, ListSettlementSnapshots, SettlementSnapshot, SnapshotInfo,
 };
@@ -57,7 +57,7 @@ impl Validator {
     }
 
     /// Returns the oldest snapshot, then as many of the newest as the limit allows.
-    pub fn list_snapshots(&self) -> Result<Vec<SnapshotInfo>, Refusal> {
+    pub fn list_snapshots(&self) -> Result<Vec<SnapshotInfo>, RequestError> {
         let mut snapshots = self.archive.scan_snapshots().map(|entry| Ok(entry.map_err(convert_read_error)?.0));
         snapshots.next().into_iter().chain(snapshots.rev().take(MAX_LISTED_SNAPSHOTS)).collect()
     }
@@ -66,12 +66,12 @@ impl Validator {
         self: Arc<Self>,
         peer: NodeId,
         request: GetSettlementSnapshot,
-    ) -> Result<SettlementSnapshot, Refusal> {
+    ) -> Result<SettlementSnapshot, RequestError> {
         self.check_validator(peer)?;
         let GetSettlementSnapshot { height } = request;
         let heights = self.archive.get_pruned_height()..=self.archive.get_archived_height();
         if !height.is_multiple_of(SNAPSHOT_INTERVAL) || !heights.contains(&height) {
-            return Err(Refusal::NotFound(format!("the validator has no snapshot at height {height}")));
+            return Err(RequestError::NotFound(format!("the validator has no snapshot at height {height}")));
         }
         let read_snapshot = move |validator: &Self| {
             let state = validator.archive.read_snapshot(height)?;
@@ -80,7 +80,7 @@ impl Validator {
         };
         let (state, log_index) = self.run_query(peer, read_snapshot).await.map_err(convert_read_error)?;
         let (block, certificate) = (self.log.find_certified_entry(log_index).await)
-            .ok_or_else(|| Refusal::NotFound(format!("no entry shortly below {log_index} has a certificate")))?;
+            .ok_or_else(|| RequestError::NotFound(format!("no entry shortly below {log_index} has a certificate")))?;
         let log_floor = CertifiedHeader { header: block.header.clone(), certificate };
         Ok(SettlementSnapshot { state: state.into(), log_floor })
     }

@@ -10,7 +10,7 @@ use interlane_follower::BaseClient;
 use interlane_network::Network;
 use interlane_primitives::{Bytes, ChainId, Genesis, Hash, Hashable, Header, Height, NodeId, get_quorum};
 use interlane_runtime::{Instant, Runtime};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Notify, mpsc};
 
@@ -32,7 +32,7 @@ const REQUIRED_LIVE_ENTRIES: u64 = 2;
 
 /// How current the head is.
 #[derive(Default)]
-pub(crate) struct Progress {
+pub(crate) struct ValidatorProgress {
     /// The committed entries that this process saw while they were proposals or, if it does not vote, as the tip.
     pub live_entry_count: u64,
     pub last_commit_at: Instant,
@@ -52,7 +52,7 @@ pub(crate) struct Validator {
     pub clock: Mutex<BlockClock>,
     /// Valid proposals above the head, by log index and hash.
     pub proposals: Mutex<BTreeMap<(u64, Hash), Arc<Branch>>>,
-    pub progress: Mutex<Progress>,
+    pub progress: Mutex<ValidatorProgress>,
     /// Wakes the subscriptions after each change of the head.
     pub head_signal: Notify,
     pub pools: Pools,
@@ -127,7 +127,7 @@ impl Validator {
     }
 
     /// Returns the canonical header at `height`.
-    pub fn get_header(&self, height: Height) -> Result<HeaderRecord, Refusal> {
+    pub fn get_header(&self, height: Height) -> Result<HeaderRecord, RequestError> {
         if let Some(block) = self.chain.read().get_block(height) {
             return Ok(HeaderRecord::from(&**block));
         }
@@ -140,14 +140,14 @@ impl Validator {
         Ok(record)
     }
 
-    pub fn read_archived_block(&self, height: Height) -> Result<CommittedBlock, Refusal> {
+    pub fn read_archived_block(&self, height: Height) -> Result<CommittedBlock, RequestError> {
         let mut block = self.read_archive(height, Archive::read_block)?;
         self.add_late_certificate(&block.header, &mut block.certificate)?;
         Ok(block)
     }
 
     /// The log may have fetched the `certificate` of `header` after the block was archived.
-    fn add_late_certificate(&self, header: &Header, certificate: &mut Option<Bytes>) -> Result<(), Refusal> {
+    fn add_late_certificate(&self, header: &Header, certificate: &mut Option<Bytes>) -> Result<(), RequestError> {
         if certificate.is_none() {
             *certificate = self.log.read_certificate(header.log_index).map_err(convert_read_error)?;
         }
@@ -155,12 +155,12 @@ impl Validator {
     }
 
     /// Calls `read` if the archive holds `height`.
-    fn read_archive<T>(&self, height: Height, read: fn(&Archive, Height) -> io::Result<T>) -> Result<T, Refusal> {
+    fn read_archive<T>(&self, height: Height, read: fn(&Archive, Height) -> io::Result<T>) -> Result<T, RequestError> {
         let earliest = self.archive.get_pruned_height() + 1;
         if height < earliest && !self.archive.contains_block(height).map_err(convert_read_error)? {
-            Err(Refusal::Pruned(format!("base height {height} is below the earliest retained height {earliest}")))
+            Err(RequestError::Pruned(format!("base height {height} is below the earliest retained height {earliest}")))
         } else if height > self.archive.get_archived_height() {
-            Err(Refusal::Unavailable(format!("the validator has not reached base height {height}")))
+            Err(RequestError::Unavailable(format!("the validator has not reached base height {height}")))
         } else {
             read(&self.archive, height).map_err(convert_read_error)
         }
@@ -188,7 +188,7 @@ impl Validator {
 }
 
 /// The cause can name local paths, so it is logged and not sent.
-pub(crate) fn convert_read_error(error: io::Error) -> Refusal {
+pub(crate) fn convert_read_error(error: io::Error) -> RequestError {
     tracing::warn!(%error, "cannot read the base archive");
-    Refusal::Unavailable("the validator cannot read its archive".into())
+    RequestError::Unavailable("the validator cannot read its archive".into())
 }

@@ -5,7 +5,7 @@ use interlane_execution::{UnsignedTransaction, Wallet};
 use tokio::time::{Instant, sleep};
 
 use crate::client::LastFailure;
-use crate::{Client, ClientError, Rival, SignedTransaction, TransactionReceipt};
+use crate::{Client, ClientError, ConflictingTransaction, SignedTransaction, TransactionReceipt};
 
 /// The gas of a transfer without data.
 const TRANSFER_GAS: u64 = 21_000;
@@ -39,9 +39,13 @@ impl Client {
         let last_failure = LastFailure::default();
         let observation = async {
             match Box::pin(self.observe_transaction(transaction, &last_failure)).await {
-                Err(ClientError::NonceTaken { rival: Rival::Cancellation, .. }) => Ok(Cancellation::Cancelled),
-                Err(ClientError::NonceTaken { rival: Rival::Independent, .. }) => Ok(Cancellation::Replaced),
-                Err(ClientError::NonceTaken { rival: Rival::Unknown, .. }) => {
+                Err(ClientError::NonceTaken { rival: ConflictingTransaction::Cancellation, .. }) => {
+                    Ok(Cancellation::Cancelled)
+                }
+                Err(ClientError::NonceTaken { rival: ConflictingTransaction::Independent, .. }) => {
+                    Ok(Cancellation::Replaced)
+                }
+                Err(ClientError::NonceTaken { rival: ConflictingTransaction::Unknown, .. }) => {
                     // The receipt of this call's own transfer may be about to arrive.
                     sleep(self.get_retry_interval()).await;
                     Ok(Cancellation::Replaced)

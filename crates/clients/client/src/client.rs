@@ -269,7 +269,7 @@ impl LastFailure {
     pub fn record_attempt<T>(&self, result: Result<Option<T>, ClientError>) -> Result<Option<T>, ClientError> {
         let (result, failure) = match result {
             Err(
-                error @ (ClientError::Unavailable(_) | ClientError::Refused { .. } | ClientError::InvalidAnswer(_)),
+                error @ (ClientError::Unavailable(_) | ClientError::Refused { .. } | ClientError::InvalidResponse(_)),
             ) => (Ok(None), Some(error)),
             result => (result, None),
         };

@@ -12,7 +12,7 @@ use jsonrpsee::core::ClientError as RpcError;
 
 use crate::parse::ParseError;
 use crate::text::escape_text;
-use crate::{InvalidAnswer, Rival, SignedTransaction};
+use crate::{ConflictingTransaction, InvalidResponse, SignedTransaction};
 
 /// Why a request failed.
 #[derive(Debug, thiserror::Error)]
@@ -32,7 +32,7 @@ pub enum ClientError {
     #[error("{0}")]
     Unavailable(String),
     #[error("invalid answer: {}", escape_text(&.0.to_string()))]
-    InvalidAnswer(InvalidAnswer),
+    InvalidResponse(InvalidResponse),
     /// The operation may still complete.
     #[error(
         "timed out after {timeout:?} waiting for {operation}{}, which may still happen",
@@ -45,7 +45,7 @@ pub enum ClientError {
     Unresolved { transaction: Box<SignedTransaction>, cause: Box<ClientError> },
     /// The transaction can never execute.
     #[error("transaction {hash} can never execute: {rival} has used nonce {nonce}")]
-    NonceTaken { nonce: u64, hash: Hash, rival: Rival },
+    NonceTaken { nonce: u64, hash: Hash, rival: ConflictingTransaction },
     /// The transaction can never execute, but the same call has executed with its nonce and a higher fee. That is
     /// either this payment, which its wallet has signed again, or an equal one.
     #[error("transaction {replacement} has replaced {hash} with the same call at a higher fee, and has executed")]
@@ -110,11 +110,11 @@ impl ClientError {
     }
 }
 
-impl From<InvalidAnswer> for ClientError {
-    fn from(error: InvalidAnswer) -> Self {
+impl From<InvalidResponse> for ClientError {
+    fn from(error: InvalidResponse) -> Self {
         match error {
-            InvalidAnswer::Stale { .. } => Self::Unavailable(error.to_string()),
-            _ => Self::InvalidAnswer(error),
+            InvalidResponse::Stale { .. } => Self::Unavailable(error.to_string()),
+            _ => Self::InvalidResponse(error),
         }
     }
 }
@@ -123,7 +123,7 @@ impl From<RpcError> for ClientError {
     fn from(error: RpcError) -> Self {
         let refusal = match error {
             RpcError::Call(refusal) => refusal,
-            RpcError::ParseError(error) => return InvalidAnswer::Json(error).into(),
+            RpcError::ParseError(error) => return InvalidResponse::Json(error).into(),
             _ => return Self::Unavailable(describe_causes(&error)),
         };
         // The text comes from an untrusted node or contract, and ends up in terminals and logs.

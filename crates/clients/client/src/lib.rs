@@ -59,7 +59,7 @@ pub use interlane_execution::Wallet;
 pub use interlane_rpc_types::{MessageStatus, NetworkFile, Status};
 pub use overview::*;
 pub use payouts::{Payout, PayoutResult, PayoutStatus, derive_reference};
-pub use receipts::{Rival, TransactionReceipt};
+pub use receipts::{ConflictingTransaction, TransactionReceipt};
 pub use relay::*;
 pub use search::DropReport;
 pub use send::*;

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::client::{LastFailure, get_unix_time};
-use crate::{Client, ClientError, InvalidAnswer, Outcome, Route, TransactionReceipt, TransactionRequest};
+use crate::{Client, ClientError, InvalidResponse, Outcome, Route, TransactionReceipt, TransactionRequest};
 
 /// The payouts in one transaction, in each attempt. A transaction fails as a whole, so later attempts isolate the cause.
 const BATCH_LENGTHS: [usize; 4] = [128, 128, 12, 1];
@@ -159,7 +159,7 @@ impl Client {
             let output: Bytes = rpc.request("eth_call", (request, number)).await?;
             let expiries_ms = Query::abi_decode_returns(&output).ok().filter(|list| list.len() == payouts.len());
             let expected = format!("{} expiries", payouts.len());
-            let expiries_ms = expiries_ms.ok_or_else(|| InvalidAnswer::Mismatch {
+            let expiries_ms = expiries_ms.ok_or_else(|| InvalidResponse::Mismatch {
                 field: "output",
                 expected,
                 actual: output.to_string(),

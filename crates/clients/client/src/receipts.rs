@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 use crate::client::LastFailure;
 use crate::messages::ignore_pruning;
 use crate::verifier::check_field;
-use crate::{Client, ClientError, InvalidAnswer, SignedTransaction};
+use crate::{Client, ClientError, InvalidResponse, SignedTransaction};
 
 const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// How many of a sender's newest messages are searched for the transaction that used a nonce.
@@ -62,7 +62,7 @@ impl TransactionReceipt {
 
 /// What is proved about the transaction that has used the nonce of another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Rival {
+pub enum ConflictingTransaction {
     /// It has its own purpose, and won a race. Only then may a client sign the loser again without being asked to.
     Independent,
     /// It is an empty transfer to its sender.
@@ -72,7 +72,7 @@ pub enum Rival {
     Unknown,
 }
 
-impl std::fmt::Display for Rival {
+impl std::fmt::Display for ConflictingTransaction {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         formatter.write_str(match self {
             Self::Cancellation => "a cancellation",
@@ -99,7 +99,7 @@ struct TransactionSummary {
 #[derive(Clone, Copy)]
 enum Replacement {
     /// It proved the receipt of that transaction.
-    Proved(Rival),
+    Proved(ConflictingTransaction),
     /// It proved the success of the transaction with this hash, which makes the same call at a higher fee.
     Repriced(Hash),
     /// It proved that the nonce is used, and then claimed to have no receipt of ours.
@@ -111,7 +111,7 @@ impl Replacement {
         match self {
             Self::Proved(rival) => ClientError::NonceTaken { nonce, hash, rival },
             Self::Repriced(replacement) => ClientError::Repriced { hash, replacement },
-            Self::Reported => ClientError::NonceTaken { nonce, hash, rival: Rival::Unknown },
+            Self::Reported => ClientError::NonceTaken { nonce, hash, rival: ConflictingTransaction::Unknown },
         }
     }
 }
@@ -317,12 +317,12 @@ impl Client {
         let Some(other) = candidate.filter(is_rival) else { return Ok(None) };
         let Some(receipt) = self.fetch_receipt(rpc.clone(), chain, other.hash).await? else { return Ok(None) };
         Ok(Some(match (transaction.is_cancellation(), other.is_cancellation()) {
-            (false, true) => Replacement::Proved(Rival::Cancellation),
+            (false, true) => Replacement::Proved(ConflictingTransaction::Cancellation),
             (false, false) if receipt.is_success && other.is_repricing_of(transaction) => {
                 Replacement::Repriced(other.hash)
             }
             // Between two empty transfers there is nothing to cancel.
-            _ => Replacement::Proved(Rival::Independent),
+            _ => Replacement::Proved(ConflictingTransaction::Independent),
         }))
     }
 }
@@ -405,9 +405,9 @@ pub(crate) async fn fetch_transaction(
     // A delivery appears as an unsigned transaction of the gateway.
     let is_signed = |reported: &serde_json::Value| reported["from"] != serde_json::json!(GATEWAY_ADDRESS);
     let Some(reported) = reported.filter(is_signed) else { return Ok(None) };
-    let reported: alloy_rpc_types_eth::Transaction = serde_json::from_value(reported).map_err(InvalidAnswer::Json)?;
+    let reported: alloy_rpc_types_eth::Transaction = serde_json::from_value(reported).map_err(InvalidResponse::Json)?;
     let transaction = SignedTransaction::decode(chain, reported.inner.encoded_2718().into());
-    let transaction = transaction.map_err(InvalidAnswer::Transaction)?;
+    let transaction = transaction.map_err(InvalidResponse::Transaction)?;
     check_field("transaction", hash, transaction.hash)?;
     Ok(Some(transaction))
 }

@@ -8,7 +8,7 @@ use jsonrpsee::http_client::HttpClient;
 use tokio::time::{Instant, sleep};
 
 use crate::verifier::{check_field, check_freshness, get_timestamp_ms};
-use crate::{Client, ClientError, InvalidAnswer};
+use crate::{Client, ClientError, InvalidResponse};
 
 /// How a delivery or a transaction reaches its chain.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +54,10 @@ impl Client {
             let timestamp_ms = get_timestamp_ms(&proof.finality);
             let delivery = self.verifier.verify_delivery(queue, proof)?.delivery().clone();
             // The consumer also needs the proof of the releases, which a reader does not.
-            Ok((timestamp_ms, ProvenDelivery::new(self.verifier.network_id(), delivery).map_err(InvalidAnswer::from)?))
+            Ok((
+                timestamp_ms,
+                ProvenDelivery::new(self.verifier.network_id(), delivery).map_err(InvalidResponse::from)?,
+            ))
         };
         // The consumer refuses a valid proof whose header has left the proof window.
         let proven = self.fetch_newest(queue.producer, fetch_delivery).await?;

@@ -17,7 +17,8 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::client::LastFailure;
 use crate::verifier::check_field;
 use crate::{
-    Client, ClientError, InvalidAnswer, Rival, Route, SignedTransaction, TransactionReceipt, TransactionRequest,
+    Client, ClientError, ConflictingTransaction, InvalidResponse, Route, SignedTransaction, TransactionReceipt,
+    TransactionRequest,
 };
 
 /// What an endpoint has done with a transaction that it has not refused.
@@ -40,7 +41,7 @@ impl Client {
         let send_call = |rpc: HttpClient| async move { Ok(rpc.request("eth_call", (request, "latest")).await?) };
         let output: Bytes = self.get_endpoints(chain)?.fetch_agreed_answer(send_call).await?;
         let expected = format!("the result of {}", T::SIGNATURE);
-        Ok(T::abi_decode_returns(&output).map_err(|_| InvalidAnswer::Mismatch {
+        Ok(T::abi_decode_returns(&output).map_err(|_| InvalidResponse::Mismatch {
             field: "output",
             expected,
             actual: output.to_string(),
@@ -99,7 +100,7 @@ impl Client {
                 Some(fee) => self.execute_forced(wallet, &transaction, Some(fee)).await,
             };
             match result {
-                Err(ClientError::NonceTaken { rival: Rival::Independent, .. })
+                Err(ClientError::NonceTaken { rival: ConflictingTransaction::Independent, .. })
                     if start.elapsed() < self.options.timeout => {}
                 Ok(_) | Err(ClientError::NonceTaken { .. }) => return result,
                 Err(cause) => {

@@ -23,7 +23,7 @@ use crate::TransactionReceipt;
 
 /// Why an answer proves nothing, or not what was asked.
 #[derive(Debug, thiserror::Error)]
-pub enum InvalidAnswer {
+pub enum InvalidResponse {
     #[error(transparent)]
     Finality(#[from] VerificationError),
     #[error(transparent)]
@@ -98,14 +98,14 @@ impl Verifier {
     }
 
     /// Returns the finalized registry in `proof`.
-    pub fn verify_registry(&self, proof: RegistryProof) -> Result<Registry, InvalidAnswer> {
+    pub fn verify_registry(&self, proof: RegistryProof) -> Result<Registry, InvalidResponse> {
         let expected = self.verify_finality(&proof.finality)?.header().registry_hash;
         check_field("registry hash", expected, proof.registry.compute_hash())?;
         Ok(proof.registry)
     }
 
     /// Returns a finalized commitment of `chain`.
-    pub fn verify_commitment(&self, chain: ChainId, proof: &ChainProof) -> Result<Commitment, InvalidAnswer> {
+    pub fn verify_commitment(&self, chain: ChainId, proof: &ChainProof) -> Result<Commitment, InvalidResponse> {
         self.verify_finality(&proof.finality)?.verify_record(&proof.chain)?;
         check_field("chain", chain, proof.chain.record.commitment.chain)?;
         Ok(proof.chain.record.commitment)
@@ -119,7 +119,7 @@ impl Verifier {
         holder: Address,
         minimum_ms: u64,
         proof: &BalanceProof,
-    ) -> Result<Amount, InvalidAnswer> {
+    ) -> Result<Amount, InvalidResponse> {
         let proof = BalancesProof { chain: proof.chain.clone(), state_proofs: vec![proof.state_proof.clone()] };
         Ok(self.verify_balances(chain, &[asset], holder, minimum_ms, &proof)?[0])
     }
@@ -132,7 +132,7 @@ impl Verifier {
         holder: Address,
         minimum_ms: u64,
         proof: &BalancesProof,
-    ) -> Result<Vec<Amount>, InvalidAnswer> {
+    ) -> Result<Vec<Amount>, InvalidResponse> {
         let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
         check_freshness(&proof.chain.finality, minimum_ms)?;
         check_field("number of balances", assets.len(), proof.state_proofs.len())?;
@@ -146,7 +146,7 @@ impl Verifier {
         chain: ChainId,
         wallet: Address,
         proof: &BalanceProof,
-    ) -> Result<Account, InvalidAnswer> {
+    ) -> Result<Account, InvalidResponse> {
         let state_root = self.verify_commitment(chain, &proof.chain)?.state_root;
         let value = verify_state_proof(state_root, &derive_account_key(wallet), &codec::decode(&proof.state_proof)?)?;
         Ok(Account::decode(&value))
@@ -158,7 +158,7 @@ impl Verifier {
         chain: ChainId,
         hash: Hash,
         proof: &TransactionProof,
-    ) -> Result<TransactionReceipt, InvalidAnswer> {
+    ) -> Result<TransactionReceipt, InvalidResponse> {
         self.verify_receipt_step(chain, hash, proof).map(|(receipt, _)| receipt)
     }
 
@@ -168,7 +168,7 @@ impl Verifier {
         chain: ChainId,
         hash: Hash,
         proof: &TransactionProof,
-    ) -> Result<(TransactionReceipt, MessageStep), InvalidAnswer> {
+    ) -> Result<(TransactionReceipt, MessageStep), InvalidResponse> {
         let block_hash = self.verify_commitment(chain, &proof.chain)?.block_hash;
         let receipt: ReceiptProof = codec::decode(&proof.receipt_proof)?;
         check_field("transaction", hash, receipt.hash)?;
@@ -191,14 +191,14 @@ impl Verifier {
         chain: ChainId,
         peer: ChainId,
         proof: &ChannelProof,
-    ) -> Result<ChannelRecord, InvalidAnswer> {
+    ) -> Result<ChannelRecord, InvalidResponse> {
         verify_inclusion(self.verify_commitment(chain, &proof.chain)?.outbox_root, &proof.channel)?;
         check_field("peer", peer, proof.channel.record.peer)?;
         Ok(proof.channel.record)
     }
 
     /// Checks that the entries of `proof` are finalized entries of `queue`.
-    pub fn verify_delivery(&self, queue: QueueId, proof: DeliveryProof) -> Result<ProvenDelivery, InvalidAnswer> {
+    pub fn verify_delivery(&self, queue: QueueId, proof: DeliveryProof) -> Result<ProvenDelivery, InvalidResponse> {
         check_field("queue", queue, proof.delivery.queue())?;
         let header = self.verify_finality(&proof.finality)?;
         check_field("header height", header.block().height, proof.delivery.header.height)?;
@@ -213,7 +213,7 @@ impl Verifier {
         source: ChainId,
         id: MessageId,
         proof: DeliveryProof,
-    ) -> Result<Message, InvalidAnswer> {
+    ) -> Result<Message, InvalidResponse> {
         let queue = QueueId { producer: source, kind: QueueKind::Messages, ..proof.delivery.queue() };
         let proven = self.verify_delivery(queue, proof)?;
         check_field("message id", id, proven.message_ids()[0])?;
@@ -230,8 +230,8 @@ impl Verifier {
         destination: ChainId,
         nonce: u64,
         proof: OutcomeProof,
-    ) -> Result<Outcome, InvalidAnswer> {
-        self.verify_outcomes(source, destination, &[nonce], proof)?[0].ok_or(InvalidAnswer::Inconclusive(nonce))
+    ) -> Result<Outcome, InvalidResponse> {
+        self.verify_outcomes(source, destination, &[nonce], proof)?[0].ok_or(InvalidResponse::Inconclusive(nonce))
     }
 
     /// Like [`Self::verify_outcome`] for each of `nonces`, with `None` for one that `proof` does not decide.
@@ -241,7 +241,7 @@ impl Verifier {
         destination: ChainId,
         nonces: &[u64],
         proof: OutcomeProof,
-    ) -> Result<Vec<Option<Outcome>>, InvalidAnswer> {
+    ) -> Result<Vec<Option<Outcome>>, InvalidResponse> {
         let (record, start, returns) = match proof {
             OutcomeProof::NoReturns(proof) => (self.verify_channel(destination, source, &proof)?, 0, Vec::new()),
             OutcomeProof::Returns(proof) => {
@@ -261,7 +261,7 @@ impl Verifier {
 
     /// Fails if `encoding` starts with the proof of a header whose rules this program lacks. Later versions keep the
     /// layout of that part, and may change the rest.
-    pub fn check_rules_version(&self, mut encoding: &[u8]) -> Result<(), InvalidAnswer> {
+    pub fn check_rules_version(&self, mut encoding: &[u8]) -> Result<(), InvalidResponse> {
         match FinalityProof::deserialize(&mut encoding).map(|proof| self.verify_finality(&proof)) {
             Ok(Err(error @ VerificationError::UnsupportedRules(_))) => Err(error.into()),
             _ => Ok(()),
@@ -289,9 +289,9 @@ fn decide_outcome(nonce: u64, record: &ChannelRecord, start: u64, returns: &[(u6
 }
 
 /// Checks that the header of a verified `proof` is not from before `minimum_ms`.
-pub(crate) fn check_freshness(proof: &FinalityProof, minimum_ms: u64) -> Result<(), InvalidAnswer> {
+pub(crate) fn check_freshness(proof: &FinalityProof, minimum_ms: u64) -> Result<(), InvalidResponse> {
     let actual_ms = get_timestamp_ms(proof);
-    if actual_ms < minimum_ms { Err(InvalidAnswer::Stale { minimum_ms, actual_ms }) } else { Ok(()) }
+    if actual_ms < minimum_ms { Err(InvalidResponse::Stale { minimum_ms, actual_ms }) } else { Ok(()) }
 }
 
 /// Returns the timestamp of the header that `proof` proves.
@@ -303,11 +303,11 @@ pub(crate) fn check_field<T: PartialEq + ToString>(
     field: &'static str,
     expected: T,
     actual: T,
-) -> Result<(), InvalidAnswer> {
+) -> Result<(), InvalidResponse> {
     if expected == actual {
         return Ok(());
     }
-    Err(InvalidAnswer::Mismatch { field, expected: expected.to_string(), actual: actual.to_string() })
+    Err(InvalidResponse::Mismatch { field, expected: expected.to_string(), actual: actual.to_string() })
 }
 
 #[cfg(test)]

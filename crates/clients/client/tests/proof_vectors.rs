@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use interlane_client::{InvalidAnswer, Outcome, Verifier};
+use interlane_client::{InvalidResponse, Outcome, Verifier};
 use interlane_primitives::{Address, AssetIndex, ChainId, Genesis, Hash, NetworkId};
 use interlane_rpc_types::Encoded;
 use serde::Deserialize;
@@ -36,14 +36,14 @@ struct Case {
     expected: Option<Value>,
 }
 
-fn decode_proof<T>(proof: &Value) -> Result<T, InvalidAnswer>
+fn decode_proof<T>(proof: &Value) -> Result<T, InvalidResponse>
 where
     Encoded<T>: DeserializeOwned,
 {
-    Ok(Encoded::deserialize(proof).map_err(InvalidAnswer::Json)?.0)
+    Ok(Encoded::deserialize(proof).map_err(InvalidResponse::Json)?.0)
 }
 
-fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value, InvalidAnswer> {
+fn verify_case(verifier: &Verifier, case: &Case, proof: &Value) -> Result<Value, InvalidResponse> {
     Ok(match case.kind.as_str() {
         "account" => json!(verifier.verify_account(case.chain, case.holder, &decode_proof(proof)?)?.nonce),
         "channel" => json!(verifier.verify_channel(case.chain, case.peer, &decode_proof(proof)?)?.consumed_returns),

@@ -7,7 +7,7 @@ use interlane_channel::ProvenDelivery;
 use interlane_follower::BaseView;
 use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{ChainId, ChainSpec, Delivery, Item, NodeId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitDeliveries, SubmitTransactions};
 
 use crate::Sequencer;
@@ -33,11 +33,11 @@ fn admit_transactions(
     sequencer: &Sequencer,
     peer: NodeId,
     chains: Vec<(ChainId, Vec<AdmittedTransaction>)>,
-) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
+) -> Result<Vec<(ChainId, RequestError)>, RequestError> {
     if chains.len() > MAX_CHAINS {
-        return Err(Refusal::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
+        return Err(RequestError::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
     }
-    sequencer.get_readiness().map_err(Refusal::Unavailable)?;
+    sequencer.get_readiness().map_err(RequestError::Unavailable)?;
     let view = sequencer.base.get_view();
     let admit_chain = |chain, transactions| {
         let spec = find_batched_chain(sequencer, &view, chain)?;
@@ -46,9 +46,9 @@ fn admit_transactions(
         let was_chain_node =
             || finalized.find_chain(chain).is_some_and(|(_, spec)| finalized.is_chain_node(spec, peer));
         if !view.registry().is_chain_node(spec, peer) && !was_chain_node() {
-            return Err(Refusal::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
+            return Err(RequestError::Invalid(format!("node {peer} is not an operator or verifier of chain {chain}")));
         }
-        sequencer.order_book.lock().check_finality().map_err(Refusal::Unavailable)?;
+        sequencer.slot_chain.lock().check_finality().map_err(RequestError::Unavailable)?;
         sequencer.batcher.lock().queue_transactions(chain, peer, transactions, sequencer.runtime().now())
     };
     let refusals: Vec<_> = (chains.into_iter())
@@ -64,12 +64,12 @@ fn admit_transactions(
 async fn admit_deliveries(
     sequencer: Arc<Sequencer>,
     deliveries: Vec<Arc<Delivery>>,
-) -> Result<Vec<Result<(), Refusal>>, Refusal> {
+) -> Result<Vec<Result<(), RequestError>>, RequestError> {
     if deliveries.len() > MAX_SUBMITTED_DELIVERIES {
         let message = format!("delivery count is {}, the maximum is {MAX_SUBMITTED_DELIVERIES}", deliveries.len());
-        return Err(Refusal::Invalid(message));
+        return Err(RequestError::Invalid(message));
     }
-    sequencer.get_readiness().map_err(Refusal::Unavailable)?;
+    sequencer.get_readiness().map_err(RequestError::Unavailable)?;
     let runtime = sequencer.runtime().clone();
     let height = deliveries.iter().map(|delivery| delivery.header.height).max().unwrap_or(0);
     runtime
@@ -90,7 +90,7 @@ async fn admit_deliveries(
     Ok(if entry_count <= MAX_INLINE_ENTRIES { admit_all() } else { runtime.compute(admit_all).await })
 }
 
-fn admit_delivery(sequencer: &Sequencer, view: &BaseView, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+fn admit_delivery(sequencer: &Sequencer, view: &BaseView, delivery: Arc<Delivery>) -> Result<(), RequestError> {
     find_batched_chain(sequencer, view, delivery.queue().consumer)?;
     if sequencer.batcher.lock().deliveries.is_duplicate(&delivery) {
         metrics::counter!("interlane_sequencer_duplicate_deliveries_total").increment(1);
@@ -99,28 +99,34 @@ fn admit_delivery(sequencer: &Sequencer, view: &BaseView, delivery: Arc<Delivery
     let header = delivery.header;
     let refuse_proof = |error: interlane_channel::DeliveryError| {
         metrics::counter!("interlane_sequencer_invalid_deliveries_total").increment(1);
-        Refusal::Invalid(error.to_string())
+        RequestError::Invalid(error.to_string())
     };
     let chains_root = view.get_chains_root(header).filter(|_| has_usable_header(view, sequencer.parameters(), header));
     let chains_root = chains_root.ok_or_else(|| {
-        Refusal::NotFound(format!("{} is not a recent canonical header at height {}", header.hash, header.height))
+        RequestError::NotFound(format!("{} is not a recent canonical header at height {}", header.hash, header.height))
     })?;
     // The anchor of its batch reaches `header`. A chain skips a whole batch that its rules cannot decode.
     let required = Item::Delivery(delivery.clone()).get_rules_version();
     let active = view.registry().rules.get_version_at(header.height);
     if required > active {
-        return Err(Refusal::Invalid(format!("its encoding needs rules version {required}, active version {active}")));
+        return Err(RequestError::Invalid(format!(
+            "its encoding needs rules version {required}, active version {active}"
+        )));
     }
     let proven = ProvenDelivery::new(sequencer.network.network_id(), delivery).map_err(refuse_proof)?;
     proven.check_header(header.hash, chains_root).map_err(refuse_proof)?;
-    sequencer.batcher.lock().deliveries.insert(proven).map_err(|error| Refusal::Unavailable(error.to_string()))
+    sequencer.batcher.lock().deliveries.insert(proven).map_err(|error| RequestError::Unavailable(error.to_string()))
 }
 
-fn find_batched_chain<'a>(sequencer: &Sequencer, view: &'a BaseView, chain: ChainId) -> Result<&'a ChainSpec, Refusal> {
+fn find_batched_chain<'a>(
+    sequencer: &Sequencer,
+    view: &'a BaseView,
+    chain: ChainId,
+) -> Result<&'a ChainSpec, RequestError> {
     let registry = view.registry();
     let spec = (registry.find_chain(chain).map(|(_, spec)| spec))
         .filter(|spec| registry.iter_batchers(spec).any(|batcher| batcher == sequencer.network.node_id()))
-        .ok_or_else(|| Refusal::NotFound(format!("this sequencer is not a batcher of chain {chain}")))?;
+        .ok_or_else(|| RequestError::NotFound(format!("this sequencer is not a batcher of chain {chain}")))?;
     let upload_error = sequencer.batcher.lock().upload_errors.get(&spec.storage_group).cloned();
-    upload_error.map_or(Ok(spec), |error| Err(Refusal::Unavailable(error)))
+    upload_error.map_or(Ok(spec), |error| Err(RequestError::Unavailable(error)))
 }

@@ -7,7 +7,7 @@ use interlane_follower::BaseView;
 use interlane_primitives::limits::{MAX_BATCH_BYTES, MAX_BATCH_GAS, MAX_DELIVERY_GAS};
 use interlane_primitives::{BlockRef, ChainId, Height, Item, NodeId, Parameters, QueueId, Usage};
 use interlane_runtime::Instant;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::{AdmittedTransaction, SignerHint};
 
 use crate::Config;
@@ -67,18 +67,18 @@ impl Batcher {
         node: NodeId,
         transactions: Vec<AdmittedTransaction>,
         now: Instant,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         let byte_count: u64 =
             transactions.iter().map(|transaction| transaction.raw.len().max(MIN_ITEM_BYTES) as u64).sum();
         if byte_count > MAX_QUEUED.bytes {
             let message = format!("transaction size in one call is {byte_count}, the maximum is {}", MAX_QUEUED.bytes);
-            return Err(Refusal::Invalid(message));
+            return Err(RequestError::Invalid(message));
         }
         let queue = self.transactions.entry(chain).or_default();
         let usage = queue.get_usage(node);
         if !usage.fits_within(MAX_QUEUED) {
             let message = format!("chain {chain} is behind its input: {usage:?} from node {node} waits for a batch");
-            return Err(Refusal::Unavailable(message));
+            return Err(RequestError::Unavailable(message));
         }
         for transaction in transactions {
             if self.duplicates.insert_transaction(chain, &transaction.raw, now) {
@@ -117,7 +117,7 @@ impl Batcher {
 
     /// Cuts, for each chain that has a window, one batch for each header that its deliveries wait for.
     ///
-    /// `now_ms` is [`crate::order_book::OrderBook::retry_clock_ms`].
+    /// `now_ms` is [`crate::slot_chain::SlotChain::retry_clock_ms`].
     pub fn cut_deliveries(
         &mut self,
         view: &BaseView,
@@ -175,7 +175,7 @@ mod tests {
                 batcher.queue_transactions(ChainId(1), NodeId::default(), items, Instant::default())
             };
             assert_eq!(queue_items(131_072), Ok(()));
-            assert!(matches!(queue_items(131_073), Err(Refusal::Invalid(_))));
+            assert!(matches!(queue_items(131_073), Err(RequestError::Invalid(_))));
         }
     }
 }

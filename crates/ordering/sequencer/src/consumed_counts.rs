@@ -14,7 +14,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_millis(400);
 
 pub(crate) async fn refresh_consumed_counts(sequencer: Arc<Sequencer>) {
     let list_stale_queues = || {
-        let now_ms = sequencer.order_book.lock().retry_clock_ms();
+        let now_ms = sequencer.slot_chain.lock().retry_clock_ms();
         sequencer.batcher.lock().deliveries.list_stale_queues(now_ms)
     };
     let refresh_counts = |queues| fetch_counts(sequencer.clone(), queues);
@@ -30,7 +30,7 @@ async fn fetch_counts(sequencer: Arc<Sequencer>, queues: Vec<QueueId>) {
     };
     let timeout = REQUEST_TIMEOUT + 2 * sequencer.parameters().block_time();
     let counts = fetch_consumed_counts(&sequencer.network, &registry, &queues, timeout, get_chains_root).await;
-    let now_ms = sequencer.order_book.lock().retry_clock_ms();
+    let now_ms = sequencer.slot_chain.lock().retry_clock_ms();
     let mut batcher = sequencer.batcher.lock();
     for (queue, count) in counts.into_iter().flat_map(|(_, counts)| counts) {
         batcher.deliveries.set_consumed_count(queue, count, now_ms);

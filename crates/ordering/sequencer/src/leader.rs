@@ -10,7 +10,7 @@ use interlane_primitives::{Header, NodeId, Slot, SlotEntry, codec};
 use interlane_wire::base::PostSlots;
 use tracing::info;
 
-use crate::order_book::{OrderBook, Selection};
+use crate::slot_chain::{Selection, SlotChain};
 use crate::watchdog::{HEARTBEAT_INTERVAL, Watchdog, count_silence_blocks};
 use crate::{Sequencer, peers};
 
@@ -23,7 +23,7 @@ const VOTING_BLOCKS: u64 = 3;
 
 pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
     let (runtime, mut base) = (sequencer.runtime(), sequencer.base.clone());
-    let first_head = sequencer.order_book.lock().head().clone();
+    let first_head = sequencer.slot_chain.lock().head().clone();
     let mut watchdog = Watchdog::default();
     // Set while certificates wait for a slot.
     let mut slot_deadline = None;
@@ -67,13 +67,13 @@ pub(crate) async fn run_ordering(sequencer: Arc<Sequencer>) {
 
 fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     sequencer.schedule.lock().record_block(view.head().header.timestamp_ms, sequencer.runtime().now());
-    let (mut order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
+    let (mut slot_chain, mut batcher) = (sequencer.slot_chain.lock(), sequencer.batcher.lock());
     batcher.remove_unusable_deliveries(&view);
     let (height, epoch) = (view.head().header.height, view.head().header.epoch);
-    if epoch.id != order_book.head().epoch.id {
+    if epoch.id != slot_chain.head().epoch.id {
         info!(epoch = epoch.number, leader = %epoch.leader, height, "new epoch");
     }
-    order_book.set_view(view, sequencer.runtime().now());
+    slot_chain.set_view(view, sequencer.runtime().now());
 
     // A commitment may have made room under a chain's cap.
     if batcher.has_transactions() {
@@ -83,12 +83,12 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
     let is_leader = epoch.leader == sequencer.network.node_id();
     // Slots are notifications, which a failed connection loses.
     if is_leader && height - epoch.last_active_height >= REPOST_BLOCKS {
-        for slot in order_book.iter_pending_slots() {
+        for slot in slot_chain.iter_pending_slots() {
             sequencer.network.broadcast(&sequencer.list_proposers(), &PostSlots(vec![slot.clone()]));
         }
     }
     metrics::gauge!("interlane_sequencer_is_leader").set(u8::from(is_leader));
-    metrics::gauge!("interlane_sequencer_unordered_batches").set(order_book.count_unordered_batches() as f64);
+    metrics::gauge!("interlane_sequencer_unordered_batches").set(slot_chain.count_unordered_batches() as f64);
     metrics::gauge!("interlane_sequencer_waiting_delivery_bytes").set(batcher.deliveries.waiting_bytes() as f64);
 }
 
@@ -96,37 +96,37 @@ fn apply_view(sequencer: &Sequencer, view: Arc<BaseView>) {
 ///
 /// A leader that is new or has restarted lacks the unordered certificates, and would order later nonces before them.
 fn is_awaiting_replacement(sequencer: &Sequencer, first_head: &Header) -> bool {
-    let order_book = sequencer.order_book.lock();
-    let (head, can_be_outvoted) = (order_book.head(), order_book.view().registry().leaders().len() > 2);
+    let slot_chain = sequencer.slot_chain.lock();
+    let (head, can_be_outvoted) = (slot_chain.head(), slot_chain.view().registry().leaders().len() > 2);
     let has_restarted = first_head.slot_tip.number > 0
         && head.epoch.id == first_head.epoch.id
         && head.height < first_head.height + count_silence_blocks(sequencer) + VOTING_BLOCKS;
-    can_be_outvoted && (has_restarted || order_book.has_new_leader_key())
+    can_be_outvoted && (has_restarted || slot_chain.has_new_leader_key())
 }
 
 fn sign_slot(sequencer: &Sequencer, allow_empty: bool) -> Option<Arc<Slot>> {
     // Without base blocks, pending slots would grow without bound.
     sequencer.get_readiness().ok()?;
-    let (network, mut order_book) = (&sequencer.network, sequencer.order_book.lock());
-    let (epoch, tip) = (order_book.head().epoch, order_book.get_tip());
+    let (network, mut slot_chain) = (&sequencer.network, sequencer.slot_chain.lock());
+    let (epoch, tip) = (slot_chain.head().epoch, slot_chain.get_tip());
     if epoch.leader != network.node_id() {
         return None;
     }
-    let entries = pack_entries(sequencer, order_book.select_batches());
+    let entries = pack_entries(sequencer, slot_chain.select_batches());
     if entries.is_empty() && !allow_empty {
         return None;
     }
-    let timestamp_ms = estimate_base_time_ms(sequencer, &order_book).max(tip.timestamp_ms);
-    let anchor = order_book.head().get_finalized();
+    let timestamp_ms = estimate_base_time_ms(sequencer, &slot_chain).max(tip.timestamp_ms);
+    let anchor = slot_chain.head().get_finalized();
     let slot = Arc::new(Slot::sign(network.key(), network.network_id(), epoch.id, &tip, timestamp_ms, anchor, entries));
-    // A slot that the order book does not hold is never sent, or its number would be signed again.
-    order_book.insert_slot(slot.clone(), sequencer.runtime().now()).then_some(slot)
+    // A slot that the slot chain does not hold is never sent, or its number would be signed again.
+    slot_chain.insert_slot(slot.clone(), sequencer.runtime().now()).then_some(slot)
 }
 
 /// Advances the head's timestamp by monotonic time, up to the earliest timestamp of the next block.
-fn estimate_base_time_ms(sequencer: &Sequencer, order_book: &OrderBook) -> u64 {
-    let (head_ms, interval_ms) = (order_book.head().timestamp_ms, sequencer.parameters().block_time_ms);
-    let elapsed_ms = (sequencer.runtime().now() - order_book.view_received_at()).as_millis() as u64;
+fn estimate_base_time_ms(sequencer: &Sequencer, slot_chain: &SlotChain) -> u64 {
+    let (head_ms, interval_ms) = (slot_chain.head().timestamp_ms, sequencer.parameters().block_time_ms);
+    let elapsed_ms = (sequencer.runtime().now() - slot_chain.view_received_at()).as_millis() as u64;
     head_ms + elapsed_ms.min(interval_ms - head_ms % interval_ms)
 }
 

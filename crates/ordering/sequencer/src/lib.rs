@@ -1,7 +1,7 @@
 //! The shared sequencer. It holds no durable state and decides nothing final.
 //!
 //! Transactions and deliveries pass through `admission` into the `batcher`, whose batches `uploads` has certified by
-//! their storage group. The sequencers that may lead keep the same `order_book` of certificates and slots. The leader
+//! their storage group. The sequencers that may lead keep the same `slot_chain` of certificates and slots. The leader
 //! signs slots from it (`leader`), and the others use it to judge the leader (`watchdog`) and to take over without
 //! losing a batch. A sequencer that never leads keeps only its own batches there.
 
@@ -14,11 +14,11 @@ mod consumed_counts;
 mod duplicates;
 mod fair_shares;
 mod leader;
-mod order_book;
 mod peers;
 mod previews;
 mod relayer_exits;
 mod schedule;
+mod slot_chain;
 mod slow_leader;
 mod starvation;
 mod transaction_queue;
@@ -40,24 +40,24 @@ use tokio::sync::Notify;
 
 use crate::assembly::CertificateAssembly;
 use crate::batcher::Batcher;
-use crate::order_book::OrderBook;
 use crate::previews::Previews;
 use crate::schedule::CutSchedule;
+use crate::slot_chain::SlotChain;
 
-/// The state that a sequencer's tasks and handlers share. Lock `order_book` before `batcher` or `assembly`.
+/// The state that a sequencer's tasks and handlers share. Lock `slot_chain` before `batcher` or `assembly`.
 struct Sequencer {
     network: Network,
     genesis: Arc<Genesis>,
     config: Config,
     base: ViewWatch,
-    order_book: Mutex<OrderBook>,
+    slot_chain: Mutex<SlotChain>,
     batcher: Mutex<Batcher>,
     assembly: Mutex<CertificateAssembly>,
     schedule: Mutex<CutSchedule>,
     previews: Arc<Previews>,
     /// The batcher may have something to cut.
     batch_signal: Notify,
-    /// The order book has a new certificate.
+    /// The slot chain has a new certificate.
     slot_signal: Notify,
 }
 
@@ -85,7 +85,7 @@ impl Sequencer {
     }
 
     fn get_readiness(&self) -> Result<(), String> {
-        let silence = self.runtime().now() - self.order_book.lock().view_received_at();
+        let silence = self.runtime().now() - self.slot_chain.lock().view_received_at();
         if silence > Duration::from_secs(1) + 4 * (self.parameters().block_time() + self.get_round_trip()) {
             return Err(format!("the sequencer has seen no base block for {silence:?}"));
         }
@@ -114,7 +114,7 @@ pub fn start(network: &Network, genesis: Arc<Genesis>, config: Config) -> Result
     runtime.spawn(async move {
         let base = client.watch_latest(select_chains(&genesis.registry, network.node_id())).await;
         let sequencer = Arc::new(Sequencer {
-            order_book: Mutex::new(OrderBook::new(
+            slot_chain: Mutex::new(SlotChain::new(
                 network.network_id(),
                 genesis.parameters,
                 base.get_view(),

@@ -44,14 +44,14 @@ pub(crate) fn notify_others<M: Method<Response = ()>>(sequencer: &Sequencer, pee
 
 fn receive_certificates(sequencer: &Sequencer, peer: NodeId, shared: ShareCertificates) {
     let origin = if shared.is_forwarded { Origin::Forwarded } else { Origin::Uploader };
-    let mut order_book = sequencer.order_book.lock();
+    let mut slot_chain = sequencer.slot_chain.lock();
     for certificate in shared.certificates {
-        order_book.insert_certificate(certificate, peer, origin, sequencer.runtime().now());
+        slot_chain.insert_certificate(certificate, peer, origin, sequencer.runtime().now());
     }
-    if order_book.head().epoch.leader == sequencer.network.node_id() {
+    if slot_chain.head().epoch.leader == sequencer.network.node_id() {
         sequencer.slot_signal.notify_one();
     }
-    drop(order_book);
+    drop(slot_chain);
     assemble_certificates(sequencer, peer);
 }
 
@@ -72,29 +72,29 @@ fn receive_storage_signature(sequencer: &Sequencer, peer: NodeId, shared: ShareS
 
 /// Adds the certificates of those announced uploads of `uploader` that have a quorum of signatures.
 fn assemble_certificates(sequencer: &Sequencer, uploader: NodeId) {
-    let (mut order_book, mut assembly) = (sequencer.order_book.lock(), sequencer.assembly.lock());
-    let view = order_book.view().clone();
+    let (mut slot_chain, mut assembly) = (sequencer.slot_chain.lock(), sequencer.assembly.lock());
+    let view = slot_chain.view().clone();
     let list_members = |manifest: &Manifest| select_storage_nodes(&view, manifest);
     while let Some(certificate) =
         assembly.take_certificate(uploader, sequencer.network.network_id(), list_members, |key| {
-            order_book.certificates().contains_manifest(key)
+            slot_chain.certificates().contains_manifest(key)
         })
     {
         metrics::counter!("interlane_sequencer_assembled_certificates_total").increment(1);
-        order_book.insert_certificate(Arc::new(certificate), uploader, Origin::Uploader, sequencer.runtime().now());
+        slot_chain.insert_certificate(Arc::new(certificate), uploader, Origin::Uploader, sequencer.runtime().now());
         sequencer.slot_signal.notify_one();
     }
 }
 
 /// Sends `slot`, which gives `inputs`, whole to the sequencers that may lead, and to each other one its own part.
 pub(crate) fn share_slot(sequencer: &Sequencer, slot: &Arc<Slot>, inputs: &BTreeMap<ChainId, SlotInput>) {
-    let order_book = sequencer.order_book.lock();
-    let registry = order_book.view().registry();
+    let slot_chain = sequencer.slot_chain.lock();
+    let registry = slot_chain.view().registry();
     notify_others(sequencer, registry.leaders(), &ShareSlot(slot.clone()));
     let mut parts = BTreeMap::<u16, Vec<SlotEntry>>::new();
     for entry in &slot.entries {
         // A certificate does not name its uploader, which is a batcher of each of its chains.
-        let mut specs = entry.batches().filter_map(|batch| order_book.find_rollup(batch.chain));
+        let mut specs = entry.batches().filter_map(|batch| slot_chain.find_rollup(batch.chain));
         for batcher in specs.next().into_iter().flat_map(|spec| &spec.batchers) {
             if specs.clone().all(|spec| spec.batchers.contains(batcher)) {
                 parts.entry(*batcher).or_default().push(entry.clone());
@@ -128,13 +128,13 @@ fn accept_slot(sequencer: &Sequencer, peer: NodeId, mut inputs: BTreeMap<ChainId
         return;
     }
     report_conflict(sequencer, &slot.header);
-    let (view, mut order_book) = (sequencer.base.get_view(), sequencer.order_book.lock());
-    let is_new = order_book.insert_slot(slot.clone(), sequencer.runtime().now());
+    let (view, mut slot_chain) = (sequencer.base.get_view(), sequencer.slot_chain.lock());
+    let is_new = slot_chain.insert_slot(slot.clone(), sequencer.runtime().now());
     // A rollup node subscribes to its own batchers only. They forward its input unless the leader is one of them.
     let head = &view.head().header;
     if is_new && head.epoch.leader == peer && slot.header.value.number > head.slot_tip.number {
         inputs.retain(|&chain, _| {
-            let spec = order_book.find_rollup(chain);
+            let spec = slot_chain.find_rollup(chain);
             spec.is_some_and(|spec| view.registry().iter_batchers(spec).all(|batcher| batcher != peer))
         });
         sequencer.previews.publish_slot(&inputs);
@@ -142,8 +142,8 @@ fn accept_slot(sequencer: &Sequencer, peer: NodeId, mut inputs: BTreeMap<ChainId
 }
 
 fn resend_slots(sequencer: &Sequencer, peer: NodeId, RequestSlots { start, end }: RequestSlots) {
-    let order_book = sequencer.order_book.lock();
-    for slot in (start..end).rev().take(MAX_RESENT_SLOTS).filter_map(|number| order_book.get_slot(number)) {
+    let slot_chain = sequencer.slot_chain.lock();
+    for slot in (start..end).rev().take(MAX_RESENT_SLOTS).filter_map(|number| slot_chain.get_slot(number)) {
         if slot.header.signature.signer == sequencer.network.node_id() {
             sequencer.network.notify(peer, &ShareSlot(slot.clone()));
         }
@@ -152,7 +152,7 @@ fn resend_slots(sequencer: &Sequencer, peer: NodeId, RequestSlots { start, end }
 
 /// Validators check the signatures of the evidence.
 fn report_conflict(sequencer: &Sequencer, header: &Signed<SlotHeader>) {
-    let Some(conflicting) = sequencer.order_book.lock().find_conflict(header) else { return };
+    let Some(conflicting) = sequencer.slot_chain.lock().find_conflict(header) else { return };
     metrics::counter!("interlane_sequencer_equivocations_total").increment(1);
     sequencer
         .network

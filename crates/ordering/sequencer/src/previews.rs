@@ -6,7 +6,7 @@ use std::sync::Arc;
 use interlane_network::Network;
 use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{ChainId, SlotInput};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::{AnnouncedBatch, SequencerUpdate, SubscribeSequencer};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -33,15 +33,15 @@ impl Previews {
                 while let Some(update) = receiver.recv().await {
                     publisher.send(&update).await;
                 }
-                Err(Refusal::Unavailable(format!("the subscriber is more than {QUEUE_CAPACITY} updates behind")))
+                Err(RequestError::Unavailable(format!("the subscriber is more than {QUEUE_CAPACITY} updates behind")))
             }
         });
         previews
     }
 
-    fn add_subscriber(&self, chains: Vec<ChainId>) -> Result<mpsc::Receiver<SequencerUpdate>, Refusal> {
+    fn add_subscriber(&self, chains: Vec<ChainId>) -> Result<mpsc::Receiver<SequencerUpdate>, RequestError> {
         if chains.len() > MAX_CHAINS {
-            return Err(Refusal::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
+            return Err(RequestError::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
         }
         let (updates, receiver) = mpsc::channel(QUEUE_CAPACITY);
         let mut subscribers = self.0.lock();

@@ -47,9 +47,9 @@ pub(crate) async fn vote_on_slow_leader(sequencer: Arc<Sequencer>) {
         let interval = runtime.sleep(PROBE_INTERVAL);
         slow_probes |= u16::from(is_slower_than_validators(&sequencer, head.epoch.leader).await);
         if slow_probes.count_ones() >= SLOW_PROBE_COUNT {
-            let order_book = sequencer.order_book.lock();
-            if order_book.head().epoch.id == head.epoch.id {
-                post_vote(&sequencer, &order_book, "slowness");
+            let slot_chain = sequencer.slot_chain.lock();
+            if slot_chain.head().epoch.id == head.epoch.id {
+                post_vote(&sequencer, &slot_chain, "slowness");
             }
         }
         interval.await;

@@ -13,7 +13,7 @@ use interlane_primitives::{ChainId, Height};
 
 use crate::certificates::{BatchKey, PooledCertificate};
 use crate::fair_shares::{Flow, VirtualTime, compute_cost};
-use crate::order_book::OrderBook;
+use crate::slot_chain::SlotChain;
 
 /// The largest batches by which each other flow can be ahead under fair queuing.
 const MAX_LEAD_BATCHES: u128 = 2;
@@ -21,7 +21,7 @@ const MAX_LEAD_BATCHES: u128 = 2;
 /// A flow that has had an old, orderable batch at each check since `start_slot_number`.
 struct Backlog {
     start_slot_number: u64,
-    /// The result of [`OrderBook::get_service`], and the chain's block number, at the last check.
+    /// The result of [`SlotChain::get_service`], and the chain's block number, at the last check.
     service: (VirtualTime, VirtualTime),
     input_number: u64,
     /// The chain's ordered work beyond what the flow's own would justify.
@@ -39,26 +39,26 @@ impl StarvationCheck {
     /// Nor does a flow whose oldest batch has waited less than `min_wait`: a light one always has a batch in transit.
     pub fn check_flows(
         &mut self,
-        order_book: &OrderBook,
+        slot_chain: &SlotChain,
         limit: u64,
         min_wait: Duration,
         min_expiry_height: Height,
     ) -> (bool, Vec<(BatchKey, Arc<PooledCertificate>)>) {
-        let (mut previous, cap) = (std::mem::take(&mut self.0), order_book.get_cap());
+        let (mut previous, cap) = (std::mem::take(&mut self.0), slot_chain.get_cap());
         let (mut is_starved, mut overdue) = (false, Vec::new());
-        for ((chain, flow), (key, pooled)) in order_book.list_first_batches(min_expiry_height) {
-            if pooled.arrived_at + min_wait > order_book.view_received_at() {
+        for ((chain, flow), (key, pooled)) in slot_chain.list_first_batches(min_expiry_height) {
+            if pooled.arrived_at + min_wait > slot_chain.view_received_at() {
                 continue;
             }
-            let (service, input_number) = (order_book.get_service(chain, flow), order_book.get_input_number(chain));
-            let start_slot_number = order_book.head().slot_tip.number;
+            let (service, input_number) = (slot_chain.get_service(chain, flow), slot_chain.get_input_number(chain));
+            let start_slot_number = slot_chain.head().slot_tip.number;
             let new = Backlog { start_slot_number, service, input_number, deficit: 0, check_count: 0 };
             let mut backlog = previous.remove(&(chain, flow)).unwrap_or(new);
             // The transactions and the deliveries of each batcher, of one faulty sequencer, and of unknown uploaders.
-            let flow_count = 2 * (order_book.find_rollup(chain).map_or(0, |spec| spec.batchers.len()) as u128 + 2);
+            let flow_count = 2 * (slot_chain.find_rollup(chain).map_or(0, |spec| spec.batchers.len()) as u128 + 2);
             // A slot that the leader withholds can hold anything.
             let has_hidden_input = input_number > backlog.input_number
-                && order_book.find_last_gap().is_some_and(|gap| gap.end > backlog.start_slot_number + 1);
+                && slot_chain.find_last_gap().is_some_and(|gap| gap.end > backlog.start_slot_number + 1);
             let hidden_work = if has_hidden_input { compute_cost(cap, cap) } else { 0 };
             let chain_work = service.0.saturating_sub(backlog.service.0).saturating_add(hidden_work);
             let justified_work = service.1.saturating_sub(backlog.service.1).saturating_mul(flow_count);

@@ -84,11 +84,11 @@ pub(crate) async fn run_uploads(sequencer: Arc<Sequencer>) {
 }
 
 fn cut_batches(sequencer: &Sequencer) -> (Arc<BaseView>, Vec<CutBatch>) {
-    let (order_book, mut batcher) = (sequencer.order_book.lock(), sequencer.batcher.lock());
+    let (slot_chain, mut batcher) = (sequencer.slot_chain.lock(), sequencer.batcher.lock());
     let view = sequencer.base.get_view();
     let mut batches =
-        batcher.cut_deliveries(&view, order_book.retry_clock_ms(), |chain| order_book.find_delivery_window(chain));
-    batches.extend(batcher.cut_transactions(|chain| order_book.has_transaction_capacity(chain)));
+        batcher.cut_deliveries(&view, slot_chain.retry_clock_ms(), |chain| slot_chain.find_delivery_window(chain));
+    batches.extend(batcher.cut_transactions(|chain| slot_chain.has_transaction_capacity(chain)));
     if let Some(first_arrival) = batcher.first_arrival.take() {
         sequencer.record_stage("batch", first_arrival);
     }
@@ -122,7 +122,7 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
         let (usage, byte_count) = (Usage { bytes: batch.0.len() as u64, gas }, byte_count + batch.0.len());
         let info = BatchInfo { chain, digest: batch.compute_hash(), usage, min_anchor };
         if holds_deliveries(&info) {
-            sequencer.order_book.lock().record_deliveries(&info, &items);
+            sequencer.slot_chain.lock().record_deliveries(&info, &items);
         }
         upload.manifest.batches.push(info);
         upload.batches.push(batch);
@@ -180,7 +180,7 @@ fn share_certificate(sequencer: &Sequencer, certificate: Arc<AvailabilityCertifi
     let view = sequencer.base.get_view();
     let shared = ShareCertificates { certificates: vec![certificate.clone()], is_forwarded: false };
     peers::notify_others(sequencer, view.registry().leaders(), &shared);
-    sequencer.order_book.lock().insert_certificate(
+    sequencer.slot_chain.lock().insert_certificate(
         certificate,
         sequencer.network.node_id(),
         Origin::Own,

@@ -15,7 +15,7 @@ use interlane_wire::sequencer::{RequestSlots, ShareCertificates, ShareLosingSlot
 use tracing::debug;
 
 use crate::certificates::{BatchKey, Origin};
-use crate::order_book::OrderBook;
+use crate::slot_chain::SlotChain;
 use crate::starvation::StarvationCheck;
 use crate::{Sequencer, peers};
 
@@ -56,8 +56,8 @@ pub(crate) struct Watchdog {
 impl Watchdog {
     /// Judges the leader after a base block.
     pub fn check_leader(&mut self, sequencer: &Sequencer) {
-        let order_book = sequencer.order_book.lock();
-        let (head, registry, network) = (order_book.head(), order_book.view().registry(), &sequencer.network);
+        let slot_chain = sequencer.slot_chain.lock();
+        let (head, registry, network) = (slot_chain.head(), slot_chain.view().registry(), &sequencer.network);
         if head.slot_tip != self.previous_head.slot_tip {
             self.empty_epoch_count = 0;
         }
@@ -74,7 +74,7 @@ impl Watchdog {
             self.next_count_at = sequencer.runtime().now() + sequencer.parameters().block_time() / 2;
         }
         // The batches of a missing slot would look unordered.
-        if let Some(gap) = order_book.find_last_gap().filter(|_| is_due) {
+        if let Some(gap) = slot_chain.find_last_gap().filter(|_| is_due) {
             peers::notify_others(sequencer, registry.leaders(), &RequestSlots { start: gap.start, end: gap.end });
         }
         if head.epoch.leader == network.node_id() {
@@ -82,51 +82,51 @@ impl Watchdog {
         }
         // An idle sequencer would otherwise not replace a failed connection, and could not see the leader exit.
         network.connect(head.epoch.leader);
-        if let Some(header) = order_book.find_losing_slot() {
+        if let Some(header) = slot_chain.find_losing_slot() {
             peers::notify_others(sequencer, &registry.sequencers, &ShareLosingSlot(header));
         }
 
         let silence_limit = count_silence_blocks(sequencer) + self.empty_epoch_count;
         let start_height = *self.start_height.get_or_insert(head.height);
-        let is_censoring = is_due && self.check_censorship(sequencer, &order_book, start_height);
-        let has_unconfirmed_slot = is_due && self.check_inclusion(sequencer, &order_book);
+        let is_censoring = is_due && self.check_censorship(sequencer, &slot_chain, start_height);
+        let has_unconfirmed_slot = is_due && self.check_inclusion(sequencer, &slot_chain);
         let active_height = head.epoch.last_active_height.max(start_height);
         let is_silent = head.height >= active_height + silence_limit;
         let reasons = [
             (is_silent, "silence"),
             (is_censoring, "censorship"),
             (has_unconfirmed_slot, "unconfirmed_slot"),
-            (order_book.has_new_leader_key(), "new_key"),
+            (slot_chain.has_new_leader_key(), "new_key"),
         ];
         if let Some((_, reason)) = reasons.into_iter().find(|&(applies, _)| applies) {
-            post_vote(sequencer, &order_book, reason);
+            post_vote(sequencer, &slot_chain, reason);
         }
     }
 
     /// Judges the leader between base blocks. It must be called once per [`HEARTBEAT_INTERVAL`].
     pub fn check_heartbeat(&mut self, sequencer: &Sequencer) {
         let is_ready = sequencer.get_readiness().is_ok();
-        let order_book = sequencer.order_book.lock();
-        let heartbeat = (order_book.head().epoch.id, order_book.find_newest_slot_hash());
+        let slot_chain = sequencer.slot_chain.lock();
+        let heartbeat = (slot_chain.head().epoch.id, slot_chain.find_newest_slot_hash());
         let is_missed = std::mem::replace(&mut self.last_heartbeat, heartbeat) == heartbeat && is_ready;
         self.missed_heartbeat_count = if is_missed { self.missed_heartbeat_count + 1 } else { 0 };
         // A new leader's first slot takes a round trip.
         let extra_count = sequencer.get_round_trip().div_duration_f64(HEARTBEAT_INTERVAL) as u64;
         if self.missed_heartbeat_count >= MAX_MISSED_HEARTBEATS + extra_count {
-            post_vote(sequencer, &order_book, "heartbeat");
+            post_vote(sequencer, &slot_chain, "heartbeat");
         }
     }
 
     /// Returns whether a slot that the leader has shared has not reached the base layer while its anchor was valid.
     ///
     /// A pending slot hides its batches, and those that no longer fit their chain's cap, from the censorship check.
-    fn check_inclusion(&mut self, sequencer: &Sequencer, order_book: &OrderBook) -> bool {
+    fn check_inclusion(&mut self, sequencer: &Sequencer, slot_chain: &SlotChain) -> bool {
         let timeout_blocks = count_censorship_blocks(sequencer);
-        let max_anchor_lag = sequencer.parameters().get_effective(order_book.head()).max_anchor_lag;
+        let max_anchor_lag = sequencer.parameters().get_effective(slot_chain.head()).max_anchor_lag;
         let limit = max_anchor_lag.clamp(timeout_blocks, timeout_blocks.saturating_mul(MAX_INCLUSION_TIMEOUTS));
-        self.unconfirmed_slots.retain(|&(number, hash), _| order_book.is_unconfirmed(number, hash));
+        self.unconfirmed_slots.retain(|&(number, hash), _| slot_chain.is_unconfirmed(number, hash));
         self.unconfirmed_slots.values_mut().for_each(|block_count| *block_count += 1);
-        for id in order_book.iter_nonempty_pending_ids() {
+        for id in slot_chain.iter_nonempty_pending_ids() {
             self.unconfirmed_slots.entry(id).or_default();
         }
         self.unconfirmed_slots.values().any(|&block_count| block_count >= limit)
@@ -136,21 +136,21 @@ impl Watchdog {
     ///
     /// At each half of the timeout its certificate goes to all leaders again, so that neither a lost notification nor a
     /// batcher that omits the leader ends an epoch.
-    fn check_censorship(&mut self, sequencer: &Sequencer, order_book: &OrderBook, start_height: Height) -> bool {
+    fn check_censorship(&mut self, sequencer: &Sequencer, slot_chain: &SlotChain, start_height: Height) -> bool {
         let limit = count_censorship_blocks(sequencer);
-        let lifetime = sequencer.parameters().get_effective(order_book.head()).certificate_lifetime;
+        let lifetime = sequencer.parameters().get_effective(slot_chain.head()).certificate_lifetime;
         let previous = std::mem::take(&mut self.waiting_blocks);
         // This sequencer's previous process may have ordered an older batch, in a slot that nobody sends again.
         let min_expiry_height = start_height.saturating_add(lifetime);
         let wait_blocks = u32::try_from(limit.saturating_mul(BACKLOG_TIMEOUTS)).unwrap_or(u32::MAX);
         let min_wait = sequencer.parameters().block_time() * wait_blocks + sequencer.parameters().finality_wait();
         let (is_starved, mut late_batches) = self.starvation.check_flows(
-            order_book,
+            slot_chain,
             limit.saturating_mul(STARVATION_TIMEOUTS),
             min_wait,
             min_expiry_height,
         );
-        for (key, pooled) in order_book.select_batches() {
+        for (key, pooled) in slot_chain.select_batches() {
             if pooled.certificate.manifest.expiry_height <= min_expiry_height {
                 continue;
             }
@@ -168,7 +168,7 @@ impl Watchdog {
         for (is_forwarded, overdue) in [(false, overdue), (true, forwarded)] {
             for certificates in Vec::from_iter(overdue.into_values()).chunks(MAX_SHARED_CERTIFICATES) {
                 let shared = ShareCertificates { certificates: certificates.to_vec(), is_forwarded };
-                peers::notify_others(sequencer, order_book.view().registry().leaders(), &shared);
+                peers::notify_others(sequencer, slot_chain.view().registry().leaders(), &shared);
             }
         }
         is_starved || self.waiting_blocks.values().any(|&block_count| block_count >= limit)
@@ -183,15 +183,15 @@ pub(crate) async fn vote_on_leader_exit(sequencer: Arc<Sequencer>) {
             biased;
             _ = sequencer.base.wait_until(|view| view.head().header.epoch.leader != leader) => {}
             () = async { sequencer.network.wait_for_close(leader).await }, if leader != sequencer.network.node_id() => {
-                post_vote(&sequencer, &sequencer.order_book.lock(), "exit");
+                post_vote(&sequencer, &sequencer.slot_chain.lock(), "exit");
             }
         }
     }
 }
 
-pub(crate) fn post_vote(sequencer: &Sequencer, order_book: &OrderBook, reason: &'static str) {
-    let (head, network) = (order_book.head(), &sequencer.network);
-    if order_book.view().registry().leaders().contains(&network.node_id()) {
+pub(crate) fn post_vote(sequencer: &Sequencer, slot_chain: &SlotChain, reason: &'static str) {
+    let (head, network) = (slot_chain.head(), &sequencer.network);
+    if slot_chain.view().registry().leaders().contains(&network.node_id()) {
         debug!(reason, epoch = head.epoch.number, height = head.height, "voting to end the epoch");
         metrics::counter!("interlane_sequencer_epoch_votes_total", "reason" => reason).increment(1);
         let vote = network.key().sign(network.network_id(), EpochVote { epoch_id: head.epoch.id });

@@ -324,7 +324,7 @@ impl<T: Payload> Subscription<T> {
                 }
                 payload.map(|payload| codec::decode(&payload)).transpose().map_err(convert_error)
             }
-            Kind::Refusal => Err(codec::decode(&frame.payload).map_or_else(convert_error, NetworkError::Refused)),
+            Kind::RequestError => Err(codec::decode(&frame.payload).map_or_else(convert_error, NetworkError::Refused)),
             _ => Err(NetworkError::Ended),
         }
     }

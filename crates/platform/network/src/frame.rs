@@ -34,7 +34,7 @@ pub(crate) enum Kind {
     Unsubscribe,
     // From the listener.
     Response,
-    Refusal,
+    RequestError,
     End,
 }
 

@@ -35,7 +35,7 @@ pub use hedging::Hedge;
 pub use interceptor::Direction;
 use interlane_primitives::{Genesis, NetworkId, NodeId, NodeKey, codec};
 use interlane_runtime::{Runtime, TimedOut};
-use interlane_wire::{Payload, Refusal};
+use interlane_wire::{Payload, RequestError};
 use parking_lot::{Mutex, RwLock};
 pub use peer_permits::PeerPermits;
 use rand::Rng;
@@ -46,7 +46,7 @@ pub use server::Publisher;
 pub enum NetworkError {
     /// The peer's handler refused the request.
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] RequestError),
     /// The peer may or may not have handled the request.
     #[error(transparent)]
     TimedOut(#[from] TimedOut),

@@ -45,7 +45,7 @@ crate::define_methods! {
 
 /// Why a peer refused a request or ended a subscription.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize, thiserror::Error)]
-pub enum Refusal {
+pub enum RequestError {
     /// The request will never succeed.
     #[error("invalid request: {0}")]
     Invalid(String),

@@ -8,13 +8,13 @@ use interlane_primitives::{
     Message, QueueId, ReturnReason,
 };
 
-use crate::Refusal;
+use crate::RequestError;
 use crate::base::ChainFilter;
 
 crate::define_methods! {
     400: SubscribeChannels => ChannelsUpdate,
     401: GetChannels => ChannelProofs,
-    402: GetDeliveries => Vec<Result<Arc<Delivery>, Refusal>>,
+    402: GetDeliveries => Vec<Result<Arc<Delivery>, RequestError>>,
     404: GetOlderEntries => Option<Bytes>,
     405: GetOlderBlocks => Bytes,
     406: GetHistoryStatus => HistoryStatus,

@@ -9,11 +9,11 @@ use interlane_primitives::{
     Slot, SlotEntry, SlotHeader, SlotInput,
 };
 
-use crate::Refusal;
+use crate::RequestError;
 
 crate::define_methods! {
-    300: SubmitTransactions => Vec<(ChainId, Refusal)>,
-    301: SubmitDeliveries => Vec<Result<(), Refusal>>; max_elements = MAX_DELIVERY_RESULTS,
+    300: SubmitTransactions => Vec<(ChainId, RequestError)>,
+    301: SubmitDeliveries => Vec<Result<(), RequestError>>; max_elements = MAX_DELIVERY_RESULTS,
     302: SubscribeSequencer => SequencerUpdate,
     303: SubscribeRelayerExits => (),
     310: ShareCertificates => (),

@@ -6,7 +6,7 @@ use std::marker::PhantomData;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_primitives::codec;
 
-use crate::{Method, Refusal};
+use crate::{Method, RequestError};
 
 /// The encoding of a request `M`. Decoded, a list of short elements can take 30 times as much memory.
 pub struct Undecoded<M> {
@@ -16,8 +16,8 @@ pub struct Undecoded<M> {
 
 impl<M: Method> Undecoded<M> {
     /// Decodes the request.
-    pub fn decode(&self) -> Result<M, Refusal> {
-        codec::decode(&self.bytes).map_err(|error| Refusal::Invalid(error.to_string()))
+    pub fn decode(&self) -> Result<M, RequestError> {
+        codec::decode(&self.bytes).map_err(|error| RequestError::Invalid(error.to_string()))
     }
 }
 

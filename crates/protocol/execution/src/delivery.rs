@@ -11,7 +11,7 @@ use interlane_primitives::{
 
 use crate::abi::IRecipient::receiveMessageCall;
 use crate::abi::{IERC20, IGateway, IReturnCallback, describe_delivery, encode_interoperable_address};
-use crate::evm::{CallOutcome, GasCosts, Machine, encode_log};
+use crate::evm::{BlockEvm, CallOutcome, GasCosts, encode_log};
 use crate::executor::BlockExecutor;
 use crate::incoming_fee::IncomingFee;
 use crate::prefetch::PREFETCH_ITEM_COUNT;
@@ -97,7 +97,7 @@ impl BlockExecutor<'_> {
     }
 }
 
-impl Machine {
+impl BlockEvm {
     /// Credits and calls the recipient. After a failure, neither has happened.
     pub(crate) fn execute_message(&mut self, id: MessageId, message: &Message) -> Result<CallOutcome, ExecutionError> {
         let &Message { recipient, amount, .. } = message;
@@ -166,7 +166,7 @@ impl Machine {
     }
 
     /// From rules version 3 on, gives `run` the `costs` for which its gas limit was chosen, instead of the block's.
-    fn run_with_send_costs<T>(&mut self, costs: Option<GasCosts>, run: impl FnOnce(&mut Machine) -> T) -> T {
+    fn run_with_send_costs<T>(&mut self, costs: Option<GasCosts>, run: impl FnOnce(&mut BlockEvm) -> T) -> T {
         if !self.gateway().registry.rules_version.has(Feature::SendTimeGasCosts) {
             return run(self);
         }

@@ -10,7 +10,7 @@ use interlane_primitives::{
 use revm::context::result::EVMError;
 
 use crate::authorization::check_support;
-use crate::evm::Machine;
+use crate::evm::BlockEvm;
 use crate::gas::LOAD_GAS_PER_BYTE;
 use crate::ledger::validate_ledger_recipient;
 use crate::lookahead::{Lookahead, prefetch_stored_balances};
@@ -92,7 +92,7 @@ pub(crate) struct BlockExecutor<'a> {
     /// The one in effect at the anchor.
     pub proof_window: u64,
     has_open_escrow: bool,
-    pub machine: Machine,
+    pub machine: BlockEvm,
     /// Only the tests that compare that path with revm clear it.
     pub has_transfer_path: bool,
     pub receipts: Vec<Receipt>,
@@ -125,7 +125,7 @@ impl<'a> BlockExecutor<'a> {
         anchor.rules.version.check_supported()?;
         let registry = parent.get_registry_view(registry, prefix);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
-        let mut machine = Machine::new(parent, registry, input.timestamp_ms);
+        let mut machine = BlockEvm::new(parent, registry, input.timestamp_ms);
         machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
         machine.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
         let has_open_escrow = anchor.rules.has_open_escrow;

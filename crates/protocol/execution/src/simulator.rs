@@ -13,7 +13,7 @@ use revm::context::{BlockEnv, JournalTr};
 
 use crate::authorization::check_support;
 use crate::delivery::create_message_receipt;
-use crate::evm::Machine;
+use crate::evm::BlockEvm;
 use crate::gas::{MAX_CALL_GAS, compute_message_gas};
 use crate::incoming_fee::IncomingFee;
 use crate::registry_view::RegistryPrefix;
@@ -41,7 +41,7 @@ impl From<ExecutionError> for CallError {
 
 /// An EVM on one state. Each operation sees the effects of the earlier ones.
 pub struct Simulator {
-    machine: Machine,
+    machine: BlockEvm,
     /// What a call that pays a fee sees.
     base_fee: u64,
 }
@@ -55,7 +55,7 @@ impl ChainState {
             CallBlock::Next => Height::MAX,
         };
         let view = self.get_registry_view(registry, RegistryPrefix::from_registry(registry, anchor_height));
-        let mut machine = Machine::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
+        let mut machine = BlockEvm::new(self, view, request.timestamp_ms.max(header.timestamp_ms));
         machine.gateway().frozen_chains = registry.get_frozen_chains();
         machine.gateway().drain_times_ms = request.drain_times_ms.clone();
         match request.block {
@@ -79,7 +79,7 @@ impl ChainState {
         if !prefix.is_within(registry) {
             return Err(ReplayError::StaleRegistry(header.number));
         }
-        let mut machine = Machine::new(self, self.get_registry_view(registry, prefix), header.timestamp_ms);
+        let mut machine = BlockEvm::new(self, self.get_registry_view(registry, prefix), header.timestamp_ms);
         machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
         machine.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
         machine.issue_new_assets(self);

@@ -9,7 +9,7 @@ use tokio::sync::Notify;
 use tracing::{error, warn};
 
 use crate::StorageError;
-use crate::chain::{DueCheckpoint, Progress};
+use crate::chain::{ChainProgress, DueCheckpoint};
 use crate::node::Node;
 
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
@@ -67,7 +67,7 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
     for handle in node.list_chains() {
         let service = &handle.services().proofs;
         proofs.extend(service.prove_changed_outbox().map(|proof| (service.clone(), proof)));
-        let due = handle.tracker().update_progress(Progress::plan_checkpoint);
+        let due = handle.tracker().update_progress(ChainProgress::plan_checkpoint);
         if let Some(DueCheckpoint { block, changes, snapshot_height }) = due
             && (includes_idle_chains || !changes.is_empty() || snapshot_height.is_some())
         {
@@ -89,8 +89,9 @@ async fn write_checkpoint(node: &Arc<Node>, includes_idle_chains: bool) -> Resul
         }
         writer.context.states.write_checkpoints(&checkpoints)?;
         for ((handle, snapshot_height), ChainCheckpoint { changes, .. }) in handles.into_iter().zip(&checkpoints) {
-            let mark_persisted =
-                |progress: &mut Progress| progress.unpersisted_mut().mark_persisted(changes.len(), snapshot_height);
+            let mark_persisted = |progress: &mut ChainProgress| {
+                progress.unpersisted_mut().mark_persisted(changes.len(), snapshot_height)
+            };
             handle.tracker().update_progress(mark_persisted);
             snapshot_height.into_iter().for_each(|height| handle.services().snapshots.capture_snapshot(height));
         }

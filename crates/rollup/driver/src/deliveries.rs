@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::select_ok;
 use interlane_network::NetworkError;
 use interlane_primitives::{ChainIndex, Delivery};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::sequencer::SubmitDeliveries;
 
@@ -16,10 +16,10 @@ use crate::context::NodeContext;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 
-fn convert_error(error: NetworkError) -> Refusal {
+fn convert_error(error: NetworkError) -> RequestError {
     match error {
         NetworkError::Refused(refusal) => refusal,
-        error => Refusal::Unavailable(error.to_string()),
+        error => RequestError::Unavailable(error.to_string()),
     }
 }
 
@@ -28,18 +28,18 @@ pub(crate) async fn submit_delivery(
     node: &NodeContext,
     chain: &ChainTracker,
     delivery: Arc<Delivery>,
-) -> Result<(), Refusal> {
+) -> Result<(), RequestError> {
     if chain.index() == ChainIndex::LEDGER {
         return force_delivery(node, delivery).await;
     }
     let request = SubmitDeliveries(vec![delivery]);
-    let mut result = Err(Refusal::Unavailable(format!("no batcher of chain {} answered", chain.id())));
+    let mut result = Err(RequestError::Unavailable(format!("no batcher of chain {} answered", chain.id())));
     for batcher in chain.list_batchers() {
         result = match node.network.call(batcher, &request, CALL_TIMEOUT).await {
             Ok(mut results) => results.pop().unwrap_or(result),
             Err(error) => Err(convert_error(error)),
         };
-        if matches!(result, Ok(()) | Err(Refusal::Invalid(_))) {
+        if matches!(result, Ok(()) | Err(RequestError::Invalid(_))) {
             break;
         }
     }
@@ -47,7 +47,7 @@ pub(crate) async fn submit_delivery(
 }
 
 /// Posts a delivery to every validator, bypassing the sequencers. It succeeds once one has taken it.
-pub(crate) async fn force_delivery(node: &NodeContext, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+pub(crate) async fn force_delivery(node: &NodeContext, delivery: Arc<Delivery>) -> Result<(), RequestError> {
     let request = PostDeliveries(vec![delivery]);
     let validators = node.base_client.list_recipients().into_iter();
     let calls = validators.map(|validator| node.network.call(validator, &request, CALL_TIMEOUT).boxed());

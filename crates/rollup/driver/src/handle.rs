@@ -11,7 +11,7 @@ use interlane_primitives::{
     Address, BlockRef, Bytes, ChainId, ChainIndex, ChainRecord, ChainSpec, Delivery, FinalityProof, Genesis, Hash,
     Height, Inclusion, NodeId, Registry,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::SequencerUpdate;
 use tokio::sync::{broadcast, watch};
 
@@ -95,7 +95,7 @@ impl RollupHandle {
     }
 
     /// Like [`ChainHandle::force_delivery`]. The node need not host the delivery's consumer.
-    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), RequestError> {
         deliveries::force_delivery(&self.0.context, delivery).await
     }
 
@@ -232,7 +232,7 @@ impl ChainHandle {
     /// Returns a finalized state that is not older than [`Self::get_finalized_state`], under a header of `age`.
     ///
     /// It asks a validator only if the chain's record is unchanged since an older header, and caches the answer.
-    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, Refusal> {
+    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, RequestError> {
         self.services.proofs.get_proved_state(age).await
     }
 
@@ -240,29 +240,29 @@ impl ChainHandle {
     pub async fn fetch_record(
         &self,
         height: Option<Height>,
-    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), Refusal> {
+    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), RequestError> {
         self.services.proofs.fetch_record(height).await
     }
 
     /// Waits until base block `height` is finalized, and returns the chain's record and committed state there.
     ///
     /// A node keeps no older trie, so it refuses once a later record is finalized.
-    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), Refusal> {
+    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), RequestError> {
         self.services.proofs.wait_for_state_at(height).await
     }
 
     /// Returns the proof of the finalized base block `height` and its registry, from a validator.
-    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), Refusal> {
+    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), RequestError> {
         self.services.proofs.fetch_registry_at(height).await
     }
 
     /// Sends a delivery for this chain to the first batcher that takes it. For the ledger it is forced.
-    pub async fn submit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+    pub async fn submit_delivery(&self, delivery: Arc<Delivery>) -> Result<(), RequestError> {
         deliveries::submit_delivery(&self.node.context, self.tracker(), delivery).await
     }
 
     /// Posts a delivery to every validator, bypassing the sequencers. It succeeds once one has taken it.
-    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), Refusal> {
+    pub async fn force_delivery(&self, delivery: Arc<Delivery>) -> Result<(), RequestError> {
         deliveries::force_delivery(&self.node.context, delivery).await
     }
 }

@@ -10,7 +10,7 @@ use interlane_primitives::{Hash, NodeId, Registry};
 use interlane_runtime::Instant;
 
 use crate::NotReady;
-use crate::chain::{ChainTracker, Progress};
+use crate::chain::{ChainProgress, ChainTracker};
 use crate::context::NodeContext;
 
 impl NodeSource for NodeContext {
@@ -68,7 +68,7 @@ impl ChainSource for ChainTracker {
     }
 
     fn wait_for_ordered_state(&self, known_hash: Option<Hash>) -> BoxFuture<'_, ChainState> {
-        let find_newer = move |progress: &Progress| {
+        let find_newer = move |progress: &ChainProgress| {
             progress.find_ordered_state().filter(|state| Some(state.block_hash()) != known_hash).cloned()
         };
         self.wait_until(find_newer).boxed()

@@ -10,7 +10,7 @@ use interlane_history::{ChainHistory, HistoryError, OutboxProof};
 use interlane_primitives::{
     BlockRef, ChainRecord, Delivery, FinalityProof, Hash, Height, Inclusion, QueueEntries, QueueId, Registry,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{ChainFilter, Checkpoint, GetCheckpoint};
 use interlane_wire::rollup::QueueRange;
 use parking_lot::Mutex;
@@ -61,7 +61,7 @@ impl ProofService {
     }
 
     /// See [`crate::ChainHandle::get_proved_state`].
-    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, Refusal> {
+    pub async fn get_proved_state(&self, age: HeaderAge) -> Result<ProvedState, RequestError> {
         let min_height = if age == HeaderAge::Newest { self.node.base.get_finalized().header.height } else { 0 };
         let number = self.chain.get_finalized_state()?.header().number;
         let mut cached = self.proved_state.lock().await;
@@ -83,13 +83,14 @@ impl ProofService {
                 let (header, chain, finality) = self.fetch_record(None).await?;
                 let state = self.chain.read_progress().find_committed_state(&chain.record.commitment).cloned();
                 match state.map(|state| ProvedState { state, chain, header, finality: finality.into() }) {
-                    Some(proved) if is_current(&proved) => return Ok::<_, Refusal>(proved),
+                    Some(proved) if is_current(&proved) => return Ok::<_, RequestError>(proved),
                     _ => self.node.runtime.sleep(std::time::Duration::from_millis(2)).await,
                 }
             }
         };
         let proved = self.node.runtime.timeout(MAX_CHAIN_LAG, fetch).await;
-        let proved = proved.map_err(|_| Refusal::Unavailable("no validator proved the finalized state".into()))??;
+        let proved =
+            proved.map_err(|_| RequestError::Unavailable("no validator proved the finalized state".into()))??;
         Ok(cached.insert(proved).clone())
     }
 
@@ -143,7 +144,7 @@ impl ProofService {
     pub async fn fetch_record(
         &self,
         height: Option<Height>,
-    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), Refusal> {
+    ) -> Result<(BlockRef, Inclusion<ChainRecord>, FinalityProof), RequestError> {
         let light_client = self.node.base_client.light_client();
         let request = GetCheckpoint {
             height,
@@ -161,11 +162,15 @@ impl ProofService {
             header.verify_record(&chain)?;
             Ok((header.block(), chain, finality))
         };
-        self.node.base_client.fetch(&request, verify).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+        self.node
+            .base_client
+            .fetch(&request, verify)
+            .await
+            .map_err(|error| RequestError::Unavailable(error.to_string()))
     }
 
     /// See [`crate::ChainHandle::wait_for_state_at`].
-    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), Refusal> {
+    pub async fn wait_for_state_at(&self, height: Height) -> Result<(ChainRecord, ChainState), RequestError> {
         self.chain.check_ready()?;
         let mut candidate = None;
         loop {
@@ -175,7 +180,7 @@ impl ProofService {
                 let progress = self.chain.read_progress();
                 let Some(record) = progress.find_record(height).filter(|record| record.header.height <= height) else {
                     let message = format!("chain {} no longer has its state at height {height}", self.chain.id());
-                    return candidate.ok_or(Refusal::Pruned(message));
+                    return candidate.ok_or(RequestError::Pruned(message));
                 };
                 let record = record.chain.record;
                 candidate = progress.find_committed_state(&record.commitment).map(|state| (record, state.clone()));
@@ -189,14 +194,18 @@ impl ProofService {
     }
 
     /// See [`crate::ChainHandle::fetch_registry_at`].
-    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), Refusal> {
+    pub async fn fetch_registry_at(&self, height: Height) -> Result<(FinalityProof, Arc<Registry>), RequestError> {
         let (light_client, chains) = (self.node.base_client.light_client(), ChainFilter::Only(Default::default()));
         let verify = |checkpoint: Checkpoint| {
             let finality = checkpoint.finality.clone();
             Ok((finality, light_client.verify_checkpoint(checkpoint, Some(height), &chains)?.registry))
         };
         let request = light_client.create_checkpoint_request(Some(height), &chains);
-        self.node.base_client.fetch(&request, verify).await.map_err(|error| Refusal::Unavailable(error.to_string()))
+        self.node
+            .base_client
+            .fetch(&request, verify)
+            .await
+            .map_err(|error| RequestError::Unavailable(error.to_string()))
     }
 
     /// Returns whether a proof against `header` leaves a relayer nearly all of the proof window.
@@ -208,7 +217,7 @@ impl ProofService {
     }
 
     /// Returns the outbox as of `header`, or as of the finalized header if that is newer.
-    pub async fn get_committed_outbox(&self, header: Option<BlockRef>) -> Result<CommittedOutbox, Refusal> {
+    pub async fn get_committed_outbox(&self, header: Option<BlockRef>) -> Result<CommittedOutbox, RequestError> {
         self.chain.check_ready()?;
         let history = self.chain.get_history()?.clone();
         let height = header.map_or(0, |header| header.height);
@@ -226,7 +235,7 @@ impl ProofService {
             })
         });
         let outbox = (self.node.runtime.timeout(MAX_CHAIN_LAG, outbox).await).map_err(|_| {
-            Refusal::Unavailable(format!("chain {} has not executed its committed block", self.chain.id()))
+            RequestError::Unavailable(format!("chain {} has not executed its committed block", self.chain.id()))
         })?;
         if self.is_recent(outbox.header) {
             return Ok(outbox);
@@ -244,12 +253,15 @@ impl CommittedOutbox {
         &self,
         registry: &Registry,
         QueueRange { queue, start, end }: QueueRange,
-    ) -> Result<Arc<Delivery>, Refusal> {
+    ) -> Result<Arc<Delivery>, RequestError> {
         let channel =
             registry.find_chain(queue.consumer).and_then(|(index, _)| self.state.channels().prove_record(index));
         let channel =
             channel.filter(|channel| start < channel.record.get_head(queue.kind).leaf_count).ok_or_else(|| {
-                Refusal::NotFound(format!("entry {start} of {queue} is not committed at height {}", self.header.height))
+                RequestError::NotFound(format!(
+                    "entry {start} of {queue} is not committed at height {}",
+                    self.header.height
+                ))
             })?;
         let add_releases =
             |mut delivery| prove_releases(self, &mut delivery, self.state.open_flow_hash()).map(|()| delivery);
@@ -257,12 +269,12 @@ impl CommittedOutbox {
             .and_then(add_releases)
         {
             Ok(delivery) => Ok(Arc::new(delivery)),
-            Err(error @ HistoryError::EntryPruned { .. }) => Err(Refusal::Pruned(error.to_string())),
+            Err(error @ HistoryError::EntryPruned { .. }) => Err(RequestError::Pruned(error.to_string())),
             Err(HistoryError::Delivery(error @ DeliveryError::ReleaseProof(_))) => {
-                Err(Refusal::Pruned(error.to_string()))
+                Err(RequestError::Pruned(error.to_string()))
             }
-            Err(HistoryError::Delivery(error)) => Err(Refusal::Invalid(error.to_string())),
-            Err(error) => Err(Refusal::Unavailable(error.to_string())),
+            Err(HistoryError::Delivery(error)) => Err(RequestError::Invalid(error.to_string())),
+            Err(error) => Err(RequestError::Unavailable(error.to_string())),
         }
     }
 

@@ -9,7 +9,7 @@ use interlane_network::PeerPermits;
 use interlane_primitives::{
     BlockRef, ChainId, Hash, Height, NetworkId, NodeId, QueueEntries, QueueId, QueueKind, ReturnReason,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::rollup::{ChannelOutcomes, ChannelProofs, GetOutcomes, QueueRange};
 
 use crate::RollupHandle;
@@ -124,7 +124,7 @@ async fn prove_outcomes(
     permits: Arc<PeerPermits>,
     peer: NodeId,
     request: GetOutcomes,
-) -> Result<ChannelOutcomes, Refusal> {
+) -> Result<ChannelOutcomes, RequestError> {
     let GetOutcomes { header, source, destination, first_return } = request;
     let outbox = node.require_chain(destination)?.services().proofs.get_committed_outbox(Some(header)).await?;
     let registry = node.context.get_registry();

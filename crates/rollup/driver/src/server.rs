@@ -11,7 +11,7 @@ use interlane_channel::Channels;
 use interlane_network::{PeerPermits, Publisher};
 use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, Delivery, NodeId, codec};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::ChainFilter;
 use interlane_wire::rollup::{
     ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
@@ -45,14 +45,14 @@ pub(crate) fn register_handlers(node: &Arc<Node>) {
 }
 
 impl Node {
-    pub fn require_chain(self: &Arc<Self>, chain: ChainId) -> Result<ChainHandle, Refusal> {
-        self.get_chain(chain).ok_or_else(|| Refusal::NotFound(format!("this node does not host chain {chain}")))
+    pub fn require_chain(self: &Arc<Self>, chain: ChainId) -> Result<ChainHandle, RequestError> {
+        self.get_chain(chain).ok_or_else(|| RequestError::NotFound(format!("this node does not host chain {chain}")))
     }
 }
 
-pub(crate) fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), Refusal> {
+pub(crate) fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), RequestError> {
     if actual > maximum {
-        return Err(Refusal::Invalid(format!("too many {name}: expected at most {maximum}, actual {actual}")));
+        return Err(RequestError::Invalid(format!("too many {name}: expected at most {maximum}, actual {actual}")));
     }
     Ok(())
 }
@@ -62,7 +62,7 @@ async fn publish_channels(
     node: Arc<Node>,
     request: SubscribeChannels,
     mut publisher: Publisher<ChannelsUpdate>,
-) -> Result<(), Refusal> {
+) -> Result<(), RequestError> {
     check_count("chains", request.chains.len(), MAX_CHAINS)?;
     // The copy has a bounded size, whatever the request's set contains.
     let indexes = (0..MAX_CHAINS as u16).map(ChainIndex);
@@ -131,7 +131,7 @@ fn find_channel_changes(
     Some((record.header, update))
 }
 
-async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<ChannelProofs, Refusal> {
+async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<ChannelProofs, RequestError> {
     check_count("peers", request.peers.len(), MAX_CHAINS)?;
     let outbox = node.require_chain(request.chain)?.services().proofs.get_committed_outbox(None).await?;
     let (peers, channels) = (BTreeSet::from_iter(request.peers), outbox.state.channels());
@@ -145,12 +145,12 @@ async fn build_deliveries(
     permits: Arc<PeerPermits>,
     peer: NodeId,
     GetDeliveries { header, ranges }: GetDeliveries,
-) -> Result<Vec<Result<Arc<Delivery>, Refusal>>, Refusal> {
+) -> Result<Vec<Result<Arc<Delivery>, RequestError>>, RequestError> {
     check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
     // The caller's feed can be ahead of this node's.
     let height = header.map_or(0, |header| header.height);
     if node.context.runtime.timeout(MAX_CHAIN_LAG, node.context.base.wait_for_height(height)).await.is_err() {
-        return Err(Refusal::Unavailable("this node has not reached the requested header".into()));
+        return Err(RequestError::Unavailable("this node has not reached the requested header".into()));
     }
     let producers = BTreeSet::from_iter(ranges.iter().map(|range| range.queue.producer));
     let outboxes = join_all(producers.into_iter().map(|chain| {
@@ -161,10 +161,10 @@ async fn build_deliveries(
     let mut response_bytes = 0;
     let build_delivery = move |range: QueueRange| {
         if response_bytes > MAX_DELIVERIES_BYTES {
-            return Err(Refusal::Unavailable(format!("the response has reached {MAX_DELIVERIES_BYTES} bytes")));
+            return Err(RequestError::Unavailable(format!("the response has reached {MAX_DELIVERIES_BYTES} bytes")));
         }
         let delivery =
-            outboxes[&range.queue.producer].as_ref().map_err(Refusal::clone)?.build_delivery(&registry, range)?;
+            outboxes[&range.queue.producer].as_ref().map_err(RequestError::clone)?.build_delivery(&registry, range)?;
         response_bytes += codec::get_encoded_length(&delivery);
         Ok(delivery)
     };

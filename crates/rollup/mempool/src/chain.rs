@@ -12,7 +12,7 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::admission::Admission;
 use crate::context::Context;
-use crate::empty_blocks::Fillers;
+use crate::empty_blocks::EmptyBlockTransactions;
 use crate::ordering::OrderingWaiters;
 use crate::overload::OverloadControl;
 use crate::pool::{Pool, PoolLimits};
@@ -31,7 +31,7 @@ pub struct ChainPool {
     pub(crate) admission: Admission,
     pub(crate) overload: OverloadControl,
     pub(crate) ordering: OrderingWaiters,
-    pub(crate) fillers: Fillers,
+    pub(crate) fillers: EmptyBlockTransactions,
     pool: Mutex<Pool>,
     /// By number: the finalized blocks that [`Self::apply_finalized`] has not finished.
     finalized_blocks: Mutex<BTreeMap<u64, Arc<ChainBlock>>>,

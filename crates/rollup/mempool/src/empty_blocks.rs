@@ -21,13 +21,13 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// One chain's fillers on this node.
 #[derive(Default)]
-pub(crate) struct Fillers {
+pub(crate) struct EmptyBlockTransactions {
     transaction: OnceLock<Bytes>,
     /// How many have been sent, and when the last one was.
     sends: Mutex<(usize, Option<Instant>)>,
 }
 
-impl Fillers {
+impl EmptyBlockTransactions {
     /// Returns the filler of `chain`, which is the same on every node. No account can reach its nonce.
     pub fn get_transaction(&self, chain: ChainId) -> &Bytes {
         self.transaction.get_or_init(|| {

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use interlane_execution::TransactionError;
 use interlane_primitives::{Address, Amount, ChainId, Hash};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 /// Why a node does not answer for a chain. Ask another node, or retry later.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -25,7 +25,7 @@ pub enum NotReady {
     Halted { chain: ChainId, reason: String },
 }
 
-impl From<NotReady> for Refusal {
+impl From<NotReady> for RequestError {
     fn from(error: NotReady) -> Self {
         Self::Unavailable(error.to_string())
     }

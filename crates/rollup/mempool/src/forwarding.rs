@@ -6,7 +6,7 @@ use std::sync::Arc;
 use futures::future::join_all;
 use interlane_primitives::limits::MAX_CHAINS;
 use interlane_primitives::{ChainId, ChainIndex, NodeId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
 use tokio::sync::Semaphore;
 
@@ -39,9 +39,9 @@ async fn admit_forwarded(
     mempool: Arc<Mempool>,
     permits: Arc<Semaphore>,
     SubmitTransactions(parts): SubmitTransactions,
-) -> Result<Vec<(ChainId, Refusal)>, Refusal> {
+) -> Result<Vec<(ChainId, RequestError)>, RequestError> {
     if parts.len() > MAX_CHAINS {
-        return Err(Refusal::Invalid(format!(
+        return Err(RequestError::Invalid(format!(
             "too many chains: expected at most {MAX_CHAINS}, actual {}",
             parts.len()
         )));
@@ -49,7 +49,7 @@ async fn admit_forwarded(
     let transactions = parts.iter().flat_map(|(_, transactions)| transactions);
     let byte_count: usize = transactions.map(|transaction| transaction.raw.len().max(MIN_TRANSACTION_BYTES)).sum();
     let _permit = permits.try_acquire_many(u32::try_from(byte_count).unwrap_or(u32::MAX)).map_err(|_| {
-        Refusal::Unavailable(format!(
+        RequestError::Unavailable(format!(
             "more than {MAX_UNCHECKED_BYTES} bytes of forwarded transactions wait for admission"
         ))
     })?;
@@ -63,11 +63,11 @@ async fn admit_chain_transactions(
     mempool: &Mempool,
     id: ChainId,
     mut transactions: Vec<AdmittedTransaction>,
-) -> Result<(), Refusal> {
+) -> Result<(), RequestError> {
     let chain =
-        mempool.get_chain(id).ok_or_else(|| Refusal::NotFound(format!("this node does not host chain {id}")))?;
+        mempool.get_chain(id).ok_or_else(|| RequestError::NotFound(format!("this node does not host chain {id}")))?;
     if chain.index == ChainIndex::LEDGER {
-        return Err(Refusal::Invalid("the base ledger has no replicas".into()));
+        return Err(RequestError::Invalid("the base ledger has no replicas".into()));
     }
     let filler = chain.fillers.get_transaction(id);
     if transactions.pop_if(|transaction| transaction.raw == *filler).is_some() {
@@ -83,5 +83,5 @@ async fn admit_chain_transactions(
         .into_iter()
         .filter_map(Result::err)
         .find(is_temporary)
-        .map_or(Ok(()), |error| Err(Refusal::Unavailable(error.to_string())))
+        .map_or(Ok(()), |error| Err(RequestError::Unavailable(error.to_string())))
 }

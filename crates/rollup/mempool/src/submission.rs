@@ -16,7 +16,7 @@ use interlane_network::NetworkError;
 use interlane_primitives::limits::MAX_BATCH_BYTES;
 use interlane_primitives::{ChainId, ChainIndex, NodeId};
 use interlane_runtime::Instant;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::PostLedgerTransactions;
 use interlane_wire::sequencer::{AdmittedTransaction, SubmitTransactions};
 use itertools::izip;
@@ -84,22 +84,22 @@ struct Route {
     failure_count: u32,
     outstanding_count: usize,
     /// Refused transactions by the time of their call. Nothing is sent until they are back in the pool.
-    refused: BTreeMap<Instant, Part>,
+    refused: BTreeMap<Instant, ChainSubmission>,
     refused_since: Option<Instant>,
 }
 
 /// One chain's share of a call.
-struct Part {
+struct ChainSubmission {
     chain: Arc<ChainPool>,
     generation: usize,
     taken_at: Instant,
     transactions: Vec<AdmittedTransaction>,
 }
 
-struct Answer {
+struct SubmissionResponse {
     sent_at: Instant,
-    parts: Vec<Part>,
-    result: Result<Vec<(ChainId, Refusal)>, NetworkError>,
+    parts: Vec<ChainSubmission>,
+    result: Result<Vec<(ChainId, RequestError)>, NetworkError>,
 }
 
 struct Submitter {
@@ -109,7 +109,7 @@ struct Submitter {
     windows: BTreeMap<ChainId, SendWindow>,
     /// Timers do not fire before this time, because a finality stall holds back what was sent before it.
     timers_resume_at: Instant,
-    calls: FuturesUnordered<BoxFuture<'static, Answer>>,
+    calls: FuturesUnordered<BoxFuture<'static, SubmissionResponse>>,
     probes: FuturesUnordered<BoxFuture<'static, (NodeId, Duration)>>,
     probed_at: Instant,
     latencies: BatcherLatencies,
@@ -155,7 +155,7 @@ impl Submitter {
         }
         let (now, block_time) = (self.context.runtime.now(), self.context.get_block_time());
         let ids = std::mem::take(&mut *self.context.submissions.chains.lock());
-        let mut calls = BTreeMap::<NodeId, Vec<Part>>::new();
+        let mut calls = BTreeMap::<NodeId, Vec<ChainSubmission>>::new();
         let mut call_bytes = MAX_CALL_BYTES;
         for chain in ids.into_iter().filter_map(|id| self.mempool.get_chain(id)) {
             let route = self.routes.entry(chain.id).or_default();
@@ -186,7 +186,7 @@ impl Submitter {
             if let Some(index) = route.generation.checked_rem(batchers.len()) {
                 route.outstanding_count += 1;
                 route.batcher.get_or_insert(batchers[index]);
-                let part = Part { chain, generation: route.generation, taken_at: now, transactions };
+                let part = ChainSubmission { chain, generation: route.generation, taken_at: now, transactions };
                 calls.entry(batchers[index]).or_default().push(part);
             }
         }
@@ -198,11 +198,11 @@ impl Submitter {
             let failure_count = parts.iter().map(|part| self.routes[&part.chain.id].failure_count).fold(0, u32::max);
             let timeout = timeout * (1 << MAX_TIMEOUT_DOUBLINGS.min(failure_count / 2));
             let call = self.context.network.call(batcher, &request, timeout);
-            self.calls.push(call.map(move |result| Answer { sent_at, parts, result }).boxed());
+            self.calls.push(call.map(move |result| SubmissionResponse { sent_at, parts, result }).boxed());
         }
     }
 
-    fn apply_answer(&mut self, Answer { sent_at, parts, result }: Answer) {
+    fn apply_answer(&mut self, SubmissionResponse { sent_at, parts, result }: SubmissionResponse) {
         let now = self.context.runtime.now();
         for part in parts {
             let id = part.chain.id;
@@ -213,7 +213,9 @@ impl Submitter {
             match result.as_ref().map(|refusals| refusals.iter().find(|(refused, _)| *refused == id)) {
                 Ok(None) => (route.refused_since, route.failure_count) = (None, 0),
                 // The registry has replaced the batcher, in a block that need not be finalized yet.
-                Ok(Some((_, Refusal::NotFound(_)))) => route.change_batcher(&part.chain, route.generation + 1, now),
+                Ok(Some((_, RequestError::NotFound(_)))) => {
+                    route.change_batcher(&part.chain, route.generation + 1, now)
+                }
                 Ok(Some((_, refusal))) => {
                     debug!(chain = %id, %refusal, "the batcher refused transactions");
                     route.refused_since.get_or_insert(sent_at);
@@ -315,8 +317,10 @@ impl Route {
         };
         if is_repeated {
             // With every batcher down, each is tried once per timer check.
-            self.refused
-                .insert(now, Part { chain: chain.clone(), generation, taken_at: now, transactions: Vec::new() });
+            self.refused.insert(
+                now,
+                ChainSubmission { chain: chain.clone(), generation, taken_at: now, transactions: Vec::new() },
+            );
         }
         metrics::counter!("interlane_rollup_batcher_changes_total").increment(1);
         if let Some(state) = chain.source.get_tip_state() {

@@ -10,7 +10,7 @@ use interlane_rollup::RollupHandle;
 use interlane_wire::replica::SubscribeRelayedSequencer;
 use interlane_wire::sequencer::SequencerUpdate;
 use interlane_wire::storage::GetBatches;
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use tokio::sync::broadcast::error::RecvError;
 
 use crate::cache::{ByteCache, create_cache};
@@ -62,7 +62,11 @@ impl BatchServer {
         self.batches.insert(digest, (Batch(batch.0.to_vec().into()), batch.0.len()));
     }
 
-    async fn get_batches(self: Arc<Self>, peer: NodeId, mut digests: Vec<Hash>) -> Result<Vec<Option<Batch>>, Refusal> {
+    async fn get_batches(
+        self: Arc<Self>,
+        peer: NodeId,
+        mut digests: Vec<Hash>,
+    ) -> Result<Vec<Option<Batch>>, RequestError> {
         digests.truncate(MAX_ANSWERED_BATCHES);
         let read_cache = || Vec::from_iter(digests.iter().map(|digest| Some(self.batches.get(digest)?.0)));
         let batches = read_cache();
@@ -103,9 +107,9 @@ async fn relay_sequencer(
     rollup: RollupHandle,
     SubscribeRelayedSequencer { sequencer, chains }: SubscribeRelayedSequencer,
     mut publisher: Publisher<SequencerUpdate>,
-) -> Result<(), Refusal> {
+) -> Result<(), RequestError> {
     if chains.len() > MAX_CHAINS {
-        return Err(Refusal::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
+        return Err(RequestError::Invalid(format!("chain count is {}, the maximum is {MAX_CHAINS}", chains.len())));
     }
     let (chains, mut updates) = (BTreeSet::from_iter(chains), rollup.subscribe_sequencer_updates());
     loop {

@@ -11,7 +11,7 @@ use interlane_primitives::{ChainIndex, Height, NodeId, codec};
 use interlane_rollup::RollupHandle;
 use interlane_runtime::Instant;
 use interlane_wire::base::{BaseUpdate, ChainFilter, ChainUpdate, SubscribeBase};
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use parking_lot::RwLock;
 use tokio::sync::{Notify, Semaphore};
 use tracing::warn;
@@ -135,11 +135,11 @@ impl BlockServer {
         peer: NodeId,
         request: SubscribeBase,
         mut publisher: Publisher<BaseUpdate>,
-    ) -> Result<(), Refusal> {
+    ) -> Result<(), RequestError> {
         let registry = self.rollup.get_registry();
         let is_missing = |&(index, _): &(ChainIndex, _)| request.chains.contains(index) && !self.filter.contains(index);
         if let Some((_, spec)) = registry.iter_chains().find(is_missing) {
-            return Err(Refusal::NotFound(format!("this replica does not follow chain {}", spec.id)));
+            return Err(RequestError::NotFound(format!("this replica does not follow chain {}", spec.id)));
         }
         let mut cursor = Cursor { height: request.start_height.saturating_sub(1), log_index: None };
         loop {
@@ -164,11 +164,18 @@ impl BlockServer {
     }
 
     /// Returns a page with the blocks at `height` and after it. It ends at or below the finalized `max_height`.
-    async fn get_page(self: &Arc<Self>, peer: NodeId, height: Height, max_height: Height) -> Result<Page, Refusal> {
+    async fn get_page(
+        self: &Arc<Self>,
+        peer: NodeId,
+        height: Height,
+        max_height: Height,
+    ) -> Result<Page, RequestError> {
         let first_height = height - height % PAGE_BLOCK_COUNT;
         let last_height = max_height.min(first_height + PAGE_BLOCK_COUNT);
         match self.get_or_fetch_page(peer, first_height, last_height).await {
-            Err(Refusal::Pruned(_)) if height > first_height => self.get_or_fetch_page(peer, height, last_height).await,
+            Err(RequestError::Pruned(_)) if height > first_height => {
+                self.get_or_fetch_page(peer, height, last_height).await
+            }
             result => result,
         }
     }
@@ -178,7 +185,7 @@ impl BlockServer {
         peer: NodeId,
         first_height: Height,
         last_height: Height,
-    ) -> Result<Page, Refusal> {
+    ) -> Result<Page, RequestError> {
         let key = (first_height, last_height);
         let now = self.rollup.network().runtime().now();
         self.pages.remove_if(&key, |((_, fetched_at), _)| now >= *fetched_at + PAGE_LIFETIME);
@@ -201,7 +208,7 @@ impl BlockServer {
         &self,
         first_height: Height,
         last_height: Height,
-    ) -> Result<Weighted<(Page, Instant)>, Refusal> {
+    ) -> Result<Weighted<(Page, Instant)>, RequestError> {
         count_upstream_fetch(SubscribeBase::NAME);
         let client = self.rollup.base_client();
         let start = client.fetch_state_at(first_height, &self.filter).await.map_err(convert_fetch_error)?;
@@ -209,7 +216,7 @@ impl BlockServer {
         let mut blocks = vec![feed.view().finalized().clone()];
         while feed.view().finalized().header.height < last_height {
             let event = feed.next().await.map_err(|error| match error {
-                FeedError::Pruned { .. } => Refusal::Pruned(error.to_string()),
+                FeedError::Pruned { .. } => RequestError::Pruned(error.to_string()),
                 error => describe_unavailable(error),
             })?;
             blocks.extend(event.finalized.into_iter().filter(|block| block.header.height <= last_height));

@@ -12,7 +12,7 @@ use interlane_wire::base::{
 };
 use interlane_wire::rollup::{GetChannels, GetOutcomeProof, GetOutcomes, SimulateEntries};
 use interlane_wire::sequencer::SubmitDeliveries;
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 
 use crate::cache::{ByteCache, create_cache};
 use crate::{convert_fetch_error, count_upstream_fetch, describe_unavailable};
@@ -59,7 +59,7 @@ pub fn serve_calls(rollup: &RollupHandle) {
 
 impl CallServer {
     /// Answers `M` with `fetch`.
-    fn serve_shared<M: Method, F: Future<Output = Result<M::Response, Refusal>> + Send + 'static>(
+    fn serve_shared<M: Method, F: Future<Output = Result<M::Response, RequestError>> + Send + 'static>(
         self: &Arc<Self>,
         get_lifetime: impl Fn(&M) -> Duration + Send + Sync + 'static,
         fetch: impl Fn(RollupHandle, M) -> F + Send + Sync + 'static,
@@ -91,12 +91,12 @@ impl CallServer {
     }
 
     /// Runs `fetch` in the turn of `peer`, unless another request with `key` has succeeded or is running.
-    async fn share_response<M: Method, F: Future<Output = Result<M::Response, Refusal>>>(
+    async fn share_response<M: Method, F: Future<Output = Result<M::Response, RequestError>>>(
         self: Arc<Self>,
         peer: NodeId,
         key: RequestKey,
         fetch: F,
-    ) -> Result<M::Response, Refusal> {
+    ) -> Result<M::Response, RequestError> {
         // A request that waits for its turn must not hold up an equal one of another peer.
         let _permit = match self.responses.contains_key(&key) {
             true => None,
@@ -105,7 +105,7 @@ impl CallServer {
         let fetch_encoded = async {
             count_upstream_fetch(M::NAME);
             let bytes = Bytes::from(codec::encode(&fetch.await?));
-            Ok::<_, Refusal>((bytes.clone(), bytes.len()))
+            Ok::<_, RequestError>((bytes.clone(), bytes.len()))
         };
         let (bytes, _) = self.responses.get_or_insert_async(&key, fetch_encoded).await?;
         codec::decode(&bytes).map_err(describe_unavailable)
@@ -113,11 +113,11 @@ impl CallServer {
 }
 
 /// The caller checks the answer, and asks again if it is wrong.
-async fn call_validators<M: Method>(rollup: RollupHandle, request: M) -> Result<M::Response, Refusal> {
+async fn call_validators<M: Method>(rollup: RollupHandle, request: M) -> Result<M::Response, RequestError> {
     rollup.base_client().fetch(&request, Ok).await.map_err(convert_fetch_error)
 }
 
-async fn fetch_checkpoint(rollup: RollupHandle, request: GetCheckpoint) -> Result<Checkpoint, Refusal> {
+async fn fetch_checkpoint(rollup: RollupHandle, request: GetCheckpoint) -> Result<Checkpoint, RequestError> {
     // The caller checks the rest. This keeps one lying validator from filling the cache with forgeries.
     let verify = |checkpoint: Checkpoint| {
         let finalized = rollup.base_client().light_client().verify_finality(&checkpoint.finality)?;
@@ -131,38 +131,45 @@ async fn fetch_checkpoint(rollup: RollupHandle, request: GetCheckpoint) -> Resul
     rollup.base_client().fetch(&request, verify).await.map_err(convert_fetch_error)
 }
 
-async fn fetch_headers(rollup: RollupHandle, GetHeaders { last, count }: GetHeaders) -> Result<Vec<Header>, Refusal> {
+async fn fetch_headers(
+    rollup: RollupHandle,
+    GetHeaders { last, count }: GetHeaders,
+) -> Result<Vec<Header>, RequestError> {
     rollup.base_client().fetch_headers(last, count.min(MAX_HEADER_COUNT).into()).await.map_err(convert_fetch_error)
 }
 
-async fn call_chain_node<M: Method>(rollup: RollupHandle, chain: ChainId, request: M) -> Result<M::Response, Refusal> {
+async fn call_chain_node<M: Method>(
+    rollup: RollupHandle,
+    chain: ChainId,
+    request: M,
+) -> Result<M::Response, RequestError> {
     for node in rollup.network().list_distinct_routes(&rollup.shuffle_chain_nodes(chain)) {
         if let Ok(response) = rollup.network().call(node, &request, CALL_TIMEOUT).await {
             return Ok(response);
         }
     }
-    Err(Refusal::Unavailable(format!("no node of chain {chain} answered {}", M::NAME)))
+    Err(RequestError::Unavailable(format!("no node of chain {chain} answered {}", M::NAME)))
 }
 
 /// Returns the one delivery that a replica sends at a time.
-fn take_single_delivery(deliveries: Vec<Arc<Delivery>>) -> Result<Arc<Delivery>, Refusal> {
+fn take_single_delivery(deliveries: Vec<Arc<Delivery>>) -> Result<Arc<Delivery>, RequestError> {
     let [delivery] = <[_; 1]>::try_from(deliveries)
-        .map_err(|deliveries| Refusal::Invalid(format!("expected 1 delivery, actual {}", deliveries.len())))?;
+        .map_err(|deliveries| RequestError::Invalid(format!("expected 1 delivery, actual {}", deliveries.len())))?;
     Ok(delivery)
 }
 
 async fn submit_deliveries(
     rollup: RollupHandle,
     request: SubmitDeliveries,
-) -> Result<Vec<Result<(), Refusal>>, Refusal> {
+) -> Result<Vec<Result<(), RequestError>>, RequestError> {
     let delivery = take_single_delivery(request.0)?;
     let consumer = delivery.queue().consumer;
     let chain = rollup
         .get_chain(consumer)
-        .ok_or_else(|| Refusal::NotFound(format!("this replica does not follow chain {consumer}")))?;
+        .ok_or_else(|| RequestError::NotFound(format!("this replica does not follow chain {consumer}")))?;
     Ok(vec![chain.submit_delivery(delivery).await])
 }
 
-async fn force_deliveries(rollup: RollupHandle, request: PostDeliveries) -> Result<(), Refusal> {
+async fn force_deliveries(rollup: RollupHandle, request: PostDeliveries) -> Result<(), RequestError> {
     rollup.force_delivery(take_single_delivery(request.0)?).await
 }

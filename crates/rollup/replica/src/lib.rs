@@ -16,7 +16,7 @@ mod upstream;
 
 use interlane_primitives::ChainId;
 use interlane_rollup::RollupHandle;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use serde::{Deserialize, Serialize};
 
 pub use crate::upstream::{ParseUpstreamError, Upstream, connect_upstream};
@@ -46,12 +46,12 @@ pub fn start(rollup: &RollupHandle, config: &Config) {
     }
 }
 
-fn describe_unavailable(error: impl ToString) -> Refusal {
-    Refusal::Unavailable(error.to_string())
+fn describe_unavailable(error: impl ToString) -> RequestError {
+    RequestError::Unavailable(error.to_string())
 }
 
 /// Keeps a refusal's kind, because a caller loads a snapshot if the data is pruned.
-fn convert_fetch_error(error: interlane_follower::FetchError) -> Refusal {
+fn convert_fetch_error(error: interlane_follower::FetchError) -> RequestError {
     match error {
         interlane_follower::FetchError::Network(interlane_network::NetworkError::Refused(refusal)) => refusal,
         error => describe_unavailable(error),

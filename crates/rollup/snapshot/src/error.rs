@@ -5,7 +5,7 @@ use interlane_network::NetworkError;
 use interlane_primitives::codec::DecodeError;
 use interlane_primitives::{ChainId, Hash, QueueId};
 use interlane_rollup_state::StorageError;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 /// Why a snapshot could not be read, fetched or accepted.
 #[derive(Debug, thiserror::Error)]
@@ -23,7 +23,7 @@ pub enum SnapshotError {
     #[error(transparent)]
     Network(#[from] NetworkError),
     #[error(transparent)]
-    Refused(#[from] Refusal),
+    Refused(#[from] RequestError),
     #[error(transparent)]
     Finality(#[from] interlane_light_client::VerificationError),
     #[error("invalid proof of queue entries: {0}")]
@@ -46,7 +46,7 @@ pub enum SnapshotError {
     NoSource { chain: ChainId, block_number: u64 },
 }
 
-impl From<SnapshotError> for Refusal {
+impl From<SnapshotError> for RequestError {
     fn from(error: SnapshotError) -> Self {
         match error {
             SnapshotError::Refused(refusal) => refusal,

@@ -6,7 +6,7 @@ use interlane_history::HashedReceipts;
 use interlane_merkle::{KeyPrefix, hash_subtrees};
 use interlane_primitives::{Bytes, Hash, codec};
 use interlane_state_store::{Entry, MAX_ENTRY_BYTES, apply_changes, decode_entries, encode_entries};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::MAX_REQUESTED_CODES;
 
 use crate::SnapshotError;
@@ -27,7 +27,7 @@ pub(crate) fn encode_state_entries(entries: &[Entry]) -> Bytes {
 pub(crate) fn encode_state_response(entries: Option<Vec<Entry>>) -> Result<Bytes, SnapshotError> {
     let refuse =
         || format!("the subtree has more than {MAX_RESPONSE_ENTRIES} entries, or its changes are not recorded");
-    Ok(encode_state_entries(&entries.ok_or_else(|| Refusal::NotFound(refuse()))?))
+    Ok(encode_state_entries(&entries.ok_or_else(|| RequestError::NotFound(refuse()))?))
 }
 
 pub(crate) fn hash_entries(prefix: KeyPrefix, entries: &[Entry]) -> Hash {
@@ -55,9 +55,10 @@ pub(crate) fn encode_codes(
 ) -> Result<Bytes, SnapshotError> {
     if hashes.len() > MAX_REQUESTED_CODES {
         let message = format!("the request has {} code hashes, the maximum is {MAX_REQUESTED_CODES}", hashes.len());
-        return Err(Refusal::Invalid(message).into());
+        return Err(RequestError::Invalid(message).into());
     }
-    let require_code = |hash| Ok(read_code(hash)?.ok_or_else(|| Refusal::NotFound(format!("code with hash {hash}")))?);
+    let require_code =
+        |hash| Ok(read_code(hash)?.ok_or_else(|| RequestError::NotFound(format!("code with hash {hash}")))?);
     Ok(codec::encode(&hashes.iter().map(require_code).collect::<Result<Vec<_>, SnapshotError>>()?).into())
 }
 

@@ -12,7 +12,7 @@ use interlane_merkle::{
     ProofError, compute_proved_nodes, count_trailing_nodes, prove_leaves, prove_range, verify_range,
 };
 use interlane_primitives::{Bytes, Hash, Hashable, QueueEntries, QueueId, codec};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 use crate::{SnapshotError, VerifiedManifest};
 
@@ -91,7 +91,7 @@ pub fn encode_queue_chunk<S: OutboxStore<Error: Into<SnapshotError>>>(
     is_known: bool,
 ) -> Result<Bytes, SnapshotError> {
     let head = manifest.iter_queues().find(|(other, head)| *other == queue && start < head.leaf_count);
-    let leaf_count = head.ok_or_else(|| Refusal::NotFound(format!("entry {start} of the {queue}")))?.1.leaf_count;
+    let leaf_count = head.ok_or_else(|| RequestError::NotFound(format!("entry {start} of the {queue}")))?.1.leaf_count;
     let entries =
         store.read_entries(queue, start..find_segment_end(start, leaf_count), MAX_CHUNK_BYTES).map_err(Into::into)?;
     let read_node = |queue| move |position| store.read_node(queue, position).ok()?;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use futures::future::BoxFuture;
 use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{Bytes, NodeId};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse};
 use parking_lot::RwLock;
 
@@ -19,7 +19,8 @@ pub trait SnapshotProvider: Send + Sync + 'static {
     /// Returns whether the snapshots are those of a running chain. Such a provider is asked first.
     fn is_live(&self) -> bool;
 
-    fn get_manifest(&self, peer: NodeId, request: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, Refusal>>;
+    fn get_manifest(&self, peer: NodeId, request: GetManifest)
+    -> BoxFuture<'_, Result<ManifestResponse, RequestError>>;
 
     /// It may block on the disk.
     fn read_part(&self, peer: NodeId, request: &GetSnapshotPart) -> Result<Bytes, SnapshotError>;
@@ -48,8 +49,13 @@ pub fn serve_snapshots(network: &Network, provider: Arc<dyn SnapshotProvider>) {
 }
 
 impl Server {
-    async fn get_manifest(self: Arc<Self>, peer: NodeId, request: GetManifest) -> Result<ManifestResponse, Refusal> {
-        let (providers, mut result) = (self.providers.read().clone(), Err(Refusal::NotFound("no snapshots".into())));
+    async fn get_manifest(
+        self: Arc<Self>,
+        peer: NodeId,
+        request: GetManifest,
+    ) -> Result<ManifestResponse, RequestError> {
+        let (providers, mut result) =
+            (self.providers.read().clone(), Err(RequestError::NotFound("no snapshots".into())));
         for provider in providers {
             if result.is_err() {
                 result = provider.get_manifest(peer, request.clone()).await;
@@ -58,7 +64,7 @@ impl Server {
         result
     }
 
-    async fn read_part(self: Arc<Self>, peer: NodeId, request: GetSnapshotPart) -> Result<Bytes, Refusal> {
+    async fn read_part(self: Arc<Self>, peer: NodeId, request: GetSnapshotPart) -> Result<Bytes, RequestError> {
         let (_permit, providers) =
             (self.permits.acquire_permit(&self.network, peer).await, self.providers.read().clone());
         let read_part = move || {

@@ -9,7 +9,7 @@ use futures::stream::FuturesUnordered;
 use interlane_network::{Network, NetworkError};
 use interlane_primitives::{Bytes, ChainId, Commitment, NodeId};
 use interlane_runtime::{Instant, Runtime};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{GetSnapshotPart, SnapshotPart};
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -211,7 +211,7 @@ fn is_transient(error: &SnapshotError) -> bool {
         SnapshotError::Network(
             NetworkError::Disconnected { .. }
                 | NetworkError::QueueFull { .. }
-                | NetworkError::Refused(Refusal::Unavailable(_))
+                | NetworkError::Refused(RequestError::Unavailable(_))
         )
     )
 }

@@ -22,7 +22,7 @@ const THREAD_SHARE_DIVISOR: u32 = 20;
 /// What the server does with one query.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Decision {
-    Answer,
+    Respond,
     Refuse,
     /// A refusal costs about as much as a cheap answer, so immediate retries would otherwise be a busy loop.
     RefuseAfterDelay,
@@ -76,7 +76,7 @@ impl ClientBudget {
     /// Counts one query. Transactions have the pool's limits instead.
     pub fn check_query(&self, now: Instant) -> Decision {
         if self.queries.try_consume(self.query_cost, now) {
-            Decision::Answer
+            Decision::Respond
         } else if self.refusals.try_consume(BURST_DURATION.min(self.query_cost * QUERIES_PER_IMMEDIATE_REFUSAL), now) {
             Decision::Refuse
         } else {

@@ -302,7 +302,7 @@ impl Chain {
 
     /// Drops idle filters and old index entries, which can take milliseconds.
     pub fn remove_expired_entries(&self) {
-        self.review_filters();
+        self.expire_filters();
         self.0.signing_window.remove_expired(Instant::now().into());
         let (labels, (held_count, payment_count)) =
             ([("chain", self.id().to_string())], self.0.signing_window.count_wallets());

@@ -6,7 +6,7 @@ use interlane_history::HistoryError;
 use interlane_primitives::{Hash, MessageId};
 use interlane_rollup::{AdmissionError, NotReady, Overload};
 use interlane_rpc_types::ErrorCode;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use jsonrpsee::types::ErrorObjectOwned;
 
 pub type Result<T> = std::result::Result<T, RpcError>;
@@ -127,13 +127,13 @@ impl From<AdmissionError> for RpcError {
     }
 }
 
-impl From<Refusal> for RpcError {
-    fn from(refusal: Refusal) -> Self {
+impl From<RequestError> for RpcError {
+    fn from(refusal: RequestError) -> Self {
         let code = match refusal {
-            Refusal::Invalid(_) => ErrorCode::InvalidInput,
-            Refusal::Unavailable(_) => ErrorCode::NotReady,
-            Refusal::NotFound(_) => ErrorCode::NotFound,
-            Refusal::Pruned(_) => ErrorCode::PrunedHistory,
+            RequestError::Invalid(_) => ErrorCode::InvalidInput,
+            RequestError::Unavailable(_) => ErrorCode::NotReady,
+            RequestError::NotFound(_) => ErrorCode::NotFound,
+            RequestError::Pruned(_) => ErrorCode::PrunedHistory,
         };
         Self::new(code, refusal)
     }

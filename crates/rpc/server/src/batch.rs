@@ -15,9 +15,9 @@ use interlane_rpc_methods::caller::Caller;
 use interlane_rpc_methods::error::{Result, RpcError};
 use interlane_rpc_methods::view::View;
 
-use crate::answer::{Answer, AnswerBudget};
 use crate::message::{Call, NULL_ID, Request};
 use crate::response::Response;
+use crate::response_budget::{EncodedResponse, ResponseBudget};
 use crate::session::{HASH_RESPONSE_BYTES, REFUSAL_DELAY, SEND_METHOD, SYNC_SEND_METHOD, Session, record_errors};
 
 /// Consecutive status queries that share one job on a query thread.
@@ -78,8 +78,8 @@ fn build_group(queries: Vec<StatusQuery>, build: impl Fn(StatusQuery) -> Respons
 }
 
 impl Session {
-    pub(crate) async fn answer_batch(&self, requests: Vec<Request<'_>>) -> Answer {
-        let budget = AnswerBudget::new(self);
+    pub(crate) async fn answer_batch(&self, requests: Vec<Request<'_>>) -> EncodedResponse {
+        let budget = ResponseBudget::new(self);
         // Only here, where nothing has been admitted, can the whole batch be refused.
         if let Err(error) = budget.reserve_entries(&requests) {
             return budget.finish_response(NULL_ID, &Response::from_error(error));
@@ -132,10 +132,10 @@ impl Session {
         indexes.into_iter().zip(results.into_iter().map(share_response)).collect()
     }
 
-    async fn answer_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &AnswerBudget<'_>) -> Vec<IndexedResponse> {
+    async fn answer_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &ResponseBudget<'_>) -> Vec<IndexedResponse> {
         let queries = Vec::from_iter(calls.into_iter().map(|(index, call)| {
             let decision = self.check_rate(&call);
-            let status_query = StatusQuery::parse(&call).filter(|_| decision == Decision::Answer);
+            let status_query = StatusQuery::parse(&call).filter(|_| decision == Decision::Respond);
             Query { index, call, decision, status_query }
         }));
         if queries.iter().any(|query| query.decision == Decision::RefuseAfterDelay) {

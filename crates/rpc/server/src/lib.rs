@@ -4,7 +4,6 @@
 //! so that every message has an owner from its first byte to its answer (`journal/decisions/rpc-isolation.md`).
 
 mod acceptor;
-mod answer;
 mod arity;
 mod batch;
 mod connection;
@@ -17,6 +16,7 @@ mod plain_http;
 mod proxy;
 mod refusal;
 mod response;
+mod response_budget;
 mod router;
 mod session;
 #[cfg(test)]

@@ -22,12 +22,12 @@ use parking_lot::Mutex;
 use serde_json::value::RawValue;
 use tokio::sync::{OwnedSemaphorePermit, mpsc};
 
-use crate::answer::{Answer, AnswerBudget};
 use crate::arity::check_arity;
 use crate::connection_table::ConnectionPermit;
 use crate::message::{Call, Message, Request, parse_message};
 use crate::parameters::{check_parameters, estimate_retained_bytes};
 use crate::response::Response;
+use crate::response_budget::{EncodedResponse, ResponseBudget};
 
 pub(crate) const REFUSAL_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const SEND_METHOD: &str = "eth_sendRawTransaction";
@@ -98,7 +98,11 @@ impl Session {
     }
 
     /// Returns the answer to the message `bytes`, unless it has only notifications.
-    pub async fn answer_message(&self, bytes: &[u8], call_permit: Option<OwnedSemaphorePermit>) -> Option<Answer> {
+    pub async fn answer_message(
+        &self,
+        bytes: &[u8],
+        call_permit: Option<OwnedSemaphorePermit>,
+    ) -> Option<EncodedResponse> {
         let caller =
             Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
         let answer = std::pin::pin!(async {
@@ -122,8 +126,8 @@ impl Session {
         answer.text
     }
 
-    async fn answer_request(&self, request: Request<'_>) -> Answer {
-        let (id, budget) = (request.id(), AnswerBudget::new(self));
+    async fn answer_request(&self, request: Request<'_>) -> EncodedResponse {
+        let (id, budget) = (request.id(), ResponseBudget::new(self));
         let response = match request {
             Request::Invalid { error, .. } => Response::from_error(error),
             Request::Call(call) => {
@@ -144,7 +148,7 @@ impl Session {
     pub(crate) fn check_rate(&self, call: &Call) -> Decision {
         if matches!(&*call.method, SEND_METHOD | SYNC_SEND_METHOD | LIST_SEND_METHOD) {
             self.record_transaction();
-            return Decision::Answer;
+            return Decision::Respond;
         }
         let has_recent_transaction =
             || self.last_transaction_time.lock().is_some_and(|time| time.elapsed() < REFUSAL_DELAY);
@@ -155,8 +159,13 @@ impl Session {
         }
     }
 
-    pub(crate) async fn answer_call(&self, call: &Call<'_>, decision: Decision, budget: &AnswerBudget<'_>) -> Response {
-        let response = if decision == Decision::Answer {
+    pub(crate) async fn answer_call(
+        &self,
+        call: &Call<'_>,
+        decision: Decision,
+        budget: &ResponseBudget<'_>,
+    ) -> Response {
+        let response = if decision == Decision::Respond {
             // Only registered names become labels, so that clients cannot create metrics.
             let (start, method) = (Instant::now(), self.methods.method_with_name(&call.method));
             let response = match method {
@@ -176,7 +185,7 @@ impl Session {
         response
     }
 
-    async fn run_method(&self, callback: &MethodCallback, call: &Call<'_>, budget: &AnswerBudget<'_>) -> Response {
+    async fn run_method(&self, callback: &MethodCallback, call: &Call<'_>, budget: &ResponseBudget<'_>) -> Response {
         let is_retained = matches!(callback, MethodCallback::Subscription(_)) || call.method == "eth_newFilter";
         let parameters = call.params.unwrap_or_default();
         if let Err(error) =
@@ -249,7 +258,7 @@ impl Session {
         method: &SubscriptionMethod<'static>,
         params: Params<'_>,
         subscriptions: &BoundedSubscriptions,
-        budget: &AnswerBudget<'_>,
+        budget: &ResponseBudget<'_>,
     ) -> Response {
         let Some(subscription_permit) = subscriptions.acquire() else {
             return Response::from_error(reject_too_many_subscriptions(subscriptions.max()));

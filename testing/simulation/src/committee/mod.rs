@@ -12,7 +12,7 @@ use std::time::Duration;
 use alloy_primitives::hex;
 pub use containment::Containment;
 use interlane_execution::{AccountGroup, Allocation, UnsignedTransaction, Wallet};
-use interlane_faults::Liar;
+use interlane_faults::ByzantineNode;
 use interlane_follower::{BaseClient, ViewWatch};
 use interlane_merkle::IndexTree;
 use interlane_network::Network;
@@ -21,7 +21,7 @@ use interlane_primitives::{
     CommitmentReport, FlowReport, Hash, Hashable, Inclusion, Message, NodeKey, QueueKind, Registry,
     derive_asset_address, hash_flows,
 };
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{ChainFilter, PostAttestation};
 use interlane_wire::rollup::{
     ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, QueueRange, SubscribeChannels,
@@ -76,13 +76,13 @@ impl Outboxes {
         self.by_state_root.lock().get(&record.commitment.state_root).cloned()
     }
 
-    fn get_finalized(&self) -> Result<(ProvedRecord, Arc<HashedOutbox>), Refusal> {
+    fn get_finalized(&self) -> Result<(ProvedRecord, Arc<HashedOutbox>), RequestError> {
         let (view, mut tree) = (self.base.get_view(), IndexTree::default());
         for (index, _) in view.finalized().registry.iter_chains() {
             tree.set(index, view.get_finalized_record(index).expect("the view has all chains").compute_hash());
         }
         let record = *view.get_finalized_record(CORRUPT_INDEX).expect("the rollup is in the genesis");
-        let outbox = self.find_outbox(&record).ok_or(Refusal::Unavailable("no commitment is finalized".into()))?;
+        let outbox = self.find_outbox(&record).ok_or(RequestError::Unavailable("no commitment is finalized".into()))?;
         Ok(((view.finalized().to_ref(), Inclusion { record, proof: tree.prove(CORRUPT_INDEX) }), outbox))
     }
 
@@ -102,7 +102,7 @@ impl Outboxes {
                 let channel = outbox.iter_channels().find(|channel| channel.record.peer == queue.consumer);
                 let delivery =
                     channel.and_then(|channel| outbox.build_delivery(record, channel, queue.kind, start..end));
-                delivery.map(Arc::new).ok_or(Refusal::NotFound(format!("{queue} has no entry {start}")))
+                delivery.map(Arc::new).ok_or(RequestError::NotFound(format!("{queue} has no entry {start}")))
             };
             ready(Ok(request.ranges.into_iter().map(prove_range).collect()))
         });
@@ -128,7 +128,7 @@ pub struct Committee {
     networks: [Network; 4],
     outboxes: Outboxes,
     /// The operator, and a sequencer that puts deliveries into its batches without checking them.
-    senders: [Arc<Liar>; 2],
+    senders: [Arc<ByzantineNode>; 2],
     /// Its transactions give the rollup the input that each commitment needs.
     wallet: Wallet,
 }
@@ -145,7 +145,10 @@ impl Committee {
             network.listen(&genesis.registry.addresses[&network.node_id()])?;
         }
         let sequencer = create_network(cluster.get_node_key(SEQUENCERS[2]).clone());
-        let senders = [Liar::install(&networks[0], genesis.clone())?, Liar::install(&sequencer, genesis.clone())?];
+        let senders = [
+            ByzantineNode::install(&networks[0], genesis.clone())?,
+            ByzantineNode::install(&sequencer, genesis.clone())?,
+        ];
         Ok(Self { networks, outboxes, senders, wallet: Wallet::from_private_key(Hash::repeat_byte(1))? })
     }
 

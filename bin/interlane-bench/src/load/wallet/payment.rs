@@ -14,7 +14,7 @@ use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use super::protocol::Payment;
-use super::session::{CallError, Refusal, Session};
+use super::session::{CallError, JsonRpcError, Session};
 use crate::load::polling::{Poll, PollResponse, PolledStatus, PolledStep};
 use crate::load::submitter::Request;
 use crate::record::UNANSWERED_COUNTER;
@@ -70,7 +70,7 @@ impl Session<'_> {
     pub async fn prepare_payment(self, payment: &Payment) -> bool {
         let Err(error) = self.prepare_transaction(payment).await else { return true };
         self.environment.count_event("wallet_preparations_failed");
-        if let CallError::Refused(Refusal { code, message }) = error
+        if let CallError::Refused(JsonRpcError { code, message }) = error
             && code == ErrorCode::ExecutionReverted as i32
             && payment.deadline_us.is_some_and(|deadline_us| deadline_us <= self.environment.clock.read_time_us())
         {
@@ -107,7 +107,7 @@ impl Session<'_> {
                 self.environment.count_event(UNANSWERED_COUNTER);
                 true
             }
-            Err(CallError::Refused(Refusal { code, message })) => {
+            Err(CallError::Refused(JsonRpcError { code, message })) => {
                 let is_possible = code == ErrorCode::TransactionUnconfirmed as i32
                     || ["nonce too low", "repeated send"].iter().any(|prefix| message.starts_with(prefix));
                 report.borrow_mut().refusals.push((request, code, message));

@@ -64,13 +64,13 @@ impl Environment {
 /// Why a call has no result.
 #[derive(Debug)]
 pub enum CallError {
-    Refused(Refusal),
+    Refused(JsonRpcError),
     /// No endpoint gave a JSON-RPC answer in time. One may have acted on the request.
     Unanswered,
 }
 
 #[derive(Debug, Deserialize)]
-pub struct Refusal {
+pub struct JsonRpcError {
     pub code: i32,
     pub message: String,
 }
@@ -78,7 +78,7 @@ pub struct Refusal {
 #[derive(Deserialize)]
 struct Envelope<T> {
     result: Option<T>,
-    error: Option<Refusal>,
+    error: Option<JsonRpcError>,
 }
 
 /// A wallet's client of one chain.
@@ -139,7 +139,7 @@ impl Session<'_> {
     /// Like [`Self::call`], with the retries that viem gives every call but a submission.
     pub async fn read<T: DeserializeOwned>(self, method: &str, parameters: &str) -> Result<Option<T>, CallError> {
         let is_retried = |error: &CallError| match error {
-            CallError::Refused(Refusal { code, .. }) => {
+            CallError::Refused(JsonRpcError { code, .. }) => {
                 matches!(ErrorCode::from_code(*code), Some(ErrorCode::Overloaded | ErrorCode::Internal))
             }
             CallError::Unanswered => true,

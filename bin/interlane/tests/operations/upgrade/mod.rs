@@ -38,7 +38,7 @@ const RECIPIENT: Address = Address::repeat_byte(0xaa);
 
 /// One JSON-RPC call to one node, and its result.
 #[derive(Debug, Serialize, Deserialize)]
-struct Answer {
+struct RecordedResponse {
     url: String,
     method: String,
     parameters: Vec<Value>,
@@ -49,8 +49,8 @@ struct Answer {
 #[derive(Default, Serialize, Deserialize)]
 struct Recording {
     /// Answers that need only the newest state.
-    state_answers: Vec<Answer>,
-    history_answers: Vec<Answer>,
+    state_answers: Vec<RecordedResponse>,
+    history_answers: Vec<RecordedResponse>,
     /// Unrelayed messages of the first rollup, each with the outcome that it must reach.
     unresolved_messages: Vec<(MessageId, Status)>,
 }
@@ -170,8 +170,8 @@ async fn call_ledger_method(url: &str, method: &str, parameters: &[Value], expec
     }
 }
 
-async fn check_answers(answers: &[Answer]) {
-    for Answer { url, method, parameters, result } in answers {
+async fn check_answers(answers: &[RecordedResponse]) {
+    for RecordedResponse { url, method, parameters, result } in answers {
         let expected = &mut apply_api_changes(result.clone());
         let actual = if url.ends_with(LEDGER_PATH) {
             call_ledger_method(url, method, parameters, expected).await

@@ -13,7 +13,7 @@ use jsonrpsee::http_client::HttpClient;
 use serde_json::{Value, json};
 
 use super::recording::RETENTION_MS;
-use super::{Answer, Release, call_method, check_answers};
+use super::{RecordedResponse, Release, call_method, check_answers};
 use crate::archive::{Archiver, wait_for_executed_messages};
 use crate::damage::wait_for_metric;
 use crate::program::{Daemon, wait_until};
@@ -38,7 +38,7 @@ impl PrunedNetwork {
         let mut release = Release::unpack(ARCHIVE_NAME).await;
         // Repeated polls make empty blocks, so the newest block changes. The history's answers cover the recorded ones.
         let is_about_newest_block =
-            |answer: &Answer| ["eth_blockNumber", "eth_getBlockByNumber"].contains(&&*answer.method);
+            |answer: &RecordedResponse| ["eth_blockNumber", "eth_getBlockByNumber"].contains(&&*answer.method);
         release.recording.state_answers.retain(|answer| !is_about_newest_block(answer));
         for node in release.network.nodes.iter().filter(|node| is_rollup_node(node)) {
             let path = release.workspace.get_path(&format!("devnet/config/{}.toml", node.name));

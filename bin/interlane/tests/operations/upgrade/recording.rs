@@ -12,7 +12,7 @@ use rustix::process::Signal;
 use serde_json::{Value, json};
 
 use super::{
-    ARCHIVE_DIRECTORY, Answer, BASE_PORT, RECIPIENT, Recording, call_method, create_workspace, run_tar,
+    ARCHIVE_DIRECTORY, BASE_PORT, RECIPIENT, RecordedResponse, Recording, call_method, create_workspace, run_tar,
     transfer_from_zero_address,
 };
 use crate::{
@@ -106,9 +106,9 @@ async fn create_pruned_history(client: &Client, payment: &SendRequest) -> BTreeM
     pruned_numbers
 }
 
-async fn record_answer(answers: &mut Vec<Answer>, url: &str, method: &str, parameters: &[Value]) -> Value {
+async fn record_answer(answers: &mut Vec<RecordedResponse>, url: &str, method: &str, parameters: &[Value]) -> Value {
     let result = call_method(url, method, parameters).await;
-    answers.push(Answer {
+    answers.push(RecordedResponse {
         url: url.into(),
         method: method.into(),
         parameters: parameters.into(),

@@ -24,7 +24,7 @@ use self::pruning::PruningCursor;
 pub(crate) use self::record::BatchRecord;
 use self::record::{RecordHeader, decode_header, encode_records};
 use crate::corruption::count_corrupt_read;
-use crate::progress::{Gap, Position, Progress};
+use crate::progress::{Gap, Position, StorageProgress};
 
 /// Version of every value and descriptor file that this crate stores. The records of batches have their own.
 const FORMAT_VERSION: u8 = 1;
@@ -40,7 +40,7 @@ const UNINDEXED_PREFIX: &[u8] = b"x";
 /// unindexed. Earlier releases lack it.
 const IS_INDEXED_KEY: &[u8] = b"i";
 const PROGRESS_KEY: &[u8] = b"p";
-/// Holds [`Progress::gap`], in [`GAP_VERSION`].
+/// Holds [`StorageProgress::gap`], in [`GAP_VERSION`].
 const GAP_KEY: &[u8] = b"g";
 /// Earlier releases refuse it. They must, because the keys by which they decided what to prune are no longer updated.
 const GAP_VERSION: u8 = 2;
@@ -109,7 +109,7 @@ impl BatchStore {
     fn reset_progress(&self) -> io::Result<()> {
         warn!("synced batches are lost; comparing the storage with the base layer again");
         count_corrupt_read();
-        self.write_progress(&Progress::default())
+        self.write_progress(&StorageProgress::default())
     }
 
     /// Removes the newest copy of the batch with `digest` from the index, together with the stored progress.
@@ -271,7 +271,7 @@ impl BatchStore {
         })
     }
 
-    pub fn read_progress(&self) -> io::Result<Progress> {
+    pub fn read_progress(&self) -> io::Result<StorageProgress> {
         let position: Position = self.read_value(PROGRESS_KEY)?;
         let gap = match self.keyspace.get(GAP_KEY)? {
             // The gap of an earlier release starts with its position, and has no end.
@@ -280,7 +280,7 @@ impl BatchStore {
             Some(bytes) => codec::decode_versioned(GAP_VERSION, &bytes).map_err(io::Error::other)?,
             None => None,
         };
-        Ok(Progress { position, gap, ..Progress::default() })
+        Ok(StorageProgress { position, gap, ..StorageProgress::default() })
     }
 
     /// Resets the progress if the node now `is_archive`, and may have passed or pruned batches that it must keep.
@@ -289,7 +289,7 @@ impl BatchStore {
             return Ok(());
         }
         if is_archive {
-            self.write_progress(&Progress::default())?;
+            self.write_progress(&StorageProgress::default())?;
         }
         self.write_value(IS_ARCHIVE_KEY, &is_archive)
     }
@@ -307,7 +307,7 @@ impl BatchStore {
         self.keyspace.get(key)?.map_or_else(|| Ok(T::default()), |value| decode_stored(&value))
     }
 
-    pub fn write_progress(&self, progress: &Progress) -> io::Result<()> {
+    pub fn write_progress(&self, progress: &StorageProgress) -> io::Result<()> {
         let mut writes = WriteBatch::new();
         writes.insert(&self.keyspace, PROGRESS_KEY, encode_stored(&progress.position));
         writes.insert(&self.keyspace, GAP_KEY, codec::encode_versioned(GAP_VERSION, &progress.gap));

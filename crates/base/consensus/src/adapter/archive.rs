@@ -23,7 +23,7 @@ use super::storage::{BlobStore, require_success, retry_while_refused, run_disk_j
 use crate::catch_up::MARSHAL_FETCH_DISTANCE;
 use crate::certificate::{Finalization, Scheme};
 use crate::entry::Entry;
-use crate::progress::Progress;
+use crate::progress::ConsensusProgress;
 use crate::store::{Archive, ArchivedValue, EntryStore, IndexSet};
 
 /// The entries of this long share one sync. No reader waits for it, and marshal's cache holds them until then.
@@ -37,7 +37,7 @@ pub(crate) struct MarshalArchive {
     pub runtime: Runtime,
     pub store: Arc<EntryStore>,
     pub blobs: BlobStore,
-    pub progress: Arc<Progress>,
+    pub progress: Arc<ConsensusProgress>,
     pub keeps_all_entries: bool,
     pub scheduled_sync: Arc<Mutex<Option<ScheduledSync>>>,
 }

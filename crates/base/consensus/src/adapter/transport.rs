@@ -34,7 +34,7 @@ use crate::backfill_requests::BackfillRequests;
 use crate::certificate::Scheme;
 use crate::entry::MAX_ENTRY_BYTES;
 use crate::peers::{PeerSets, Peers};
-use crate::progress::Progress;
+use crate::progress::ConsensusProgress;
 use crate::received_votes::ReceivedVotes;
 use crate::view_timeouts::ViewTimeouts;
 use crate::vote_mark::VoteId;
@@ -85,7 +85,7 @@ pub(super) struct Shared {
     pub peers: Peers,
     pub vote_queue: VoteQueue,
     pub backfill_requests: BackfillRequests,
-    progress: Arc<Progress>,
+    progress: Arc<ConsensusProgress>,
     routes: Mutex<Routes>,
     blocks: Inbox,
     backfill: Inbox,
@@ -97,7 +97,7 @@ pub(super) struct Shared {
 pub(crate) struct Transport(pub(super) Arc<Shared>);
 
 impl Transport {
-    pub fn new(network: &Network, peers: Peers, vote_queue: VoteQueue, progress: Arc<Progress>) -> Self {
+    pub fn new(network: &Network, peers: Peers, vote_queue: VoteQueue, progress: Arc<ConsensusProgress>) -> Self {
         let [blocks, backfill] = std::array::from_fn(|_| Inbox::new(peers.list_sources().len() + 1));
         let shared = Arc::new(Shared {
             network: network.clone(),

@@ -23,7 +23,7 @@ use commonware_p2p::Receiver;
 use commonware_parallel::Sequential;
 use futures::FutureExt;
 use interlane_primitives::ValidatorEpoch;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::log::{EpochNumber, GetHighestCertificate, GetReceivedVotes};
 
 pub(crate) use self::journal::JournalSummary;
@@ -70,8 +70,8 @@ impl From<&Vote<Scheme, Digest>> for VoteId {
 }
 
 /// Refuses a request about another epoch than `expected`. A node that has left an epoch has deleted what it knew of it.
-pub(crate) fn check_epoch(expected: u64, EpochNumber(actual): EpochNumber) -> Result<(), Refusal> {
-    let create_refusal = || Refusal::Unavailable(format!("the validator is in epoch {expected}, not {actual}"));
+pub(crate) fn check_epoch(expected: u64, EpochNumber(actual): EpochNumber) -> Result<(), RequestError> {
+    let create_refusal = || RequestError::Unavailable(format!("the validator is in epoch {expected}, not {actual}"));
     (expected == actual).then_some(()).ok_or_else(create_refusal)
 }
 
@@ -173,7 +173,7 @@ impl RejoinGuard {
 
     /// Refuses other validators' guards, until this node serves them as a member of the epoch.
     pub fn refuse_peers(&self) {
-        let refusal = Refusal::Unavailable(format!("the node does not vote in epoch {}", self.epoch.number));
+        let refusal = RequestError::Unavailable(format!("the node does not vote in epoch {}", self.epoch.number));
         let (network, other_refusal) = (&self.engine.network, refusal.clone());
         network.serve_calls(move |_, _: GetHighestCertificate| std::future::ready(Err(refusal.clone())));
         network.serve_calls(move |_, _: GetReceivedVotes| std::future::ready(Err(other_refusal.clone())));
@@ -194,7 +194,7 @@ impl RejoinGuard {
                 JournalStatus::Current => Ok(certificate),
                 JournalStatus::Lost { has_voted: false } if epoch == 0 && certificate.is_none() => Ok(None),
                 JournalStatus::Abandoned if epoch == 0 => Ok(None),
-                _ => Err(Refusal::Unavailable("the validator is rejoining".into())),
+                _ => Err(RequestError::Unavailable("the validator is rejoining".into())),
             });
             // The certificate can contain a vote of this node.
             vote_queue.wait_for_votes().map(|()| answer)

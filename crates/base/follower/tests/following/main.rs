@@ -14,7 +14,7 @@ use interlane_primitives::*;
 use interlane_runtime::simulation::Simulation;
 use interlane_settlement::Settlement;
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{
     BaseUpdate, ChainFilter, ChainUpdate, CompressedBaseUpdate, GetHeaders, SubscribeBase, SubscribeCompressedBase,
 };
@@ -88,7 +88,7 @@ fn start_feed(simulation: &Simulation, network: &TestNetwork, logs: [Option<Vec<
             let (runtime, log) = (runtime.clone(), log.clone());
             async move {
                 runtime.sleep(Duration::from_millis(100 * index as u64)).await;
-                for update in log.ok_or(Refusal::Pruned("height 1".into()))?.iter() {
+                for update in log.ok_or(RequestError::Pruned("height 1".into()))?.iter() {
                     publisher.send(update).await;
                 }
                 std::future::pending().await

@@ -9,7 +9,7 @@ use interlane_primitives::{
 };
 use interlane_runtime::Instant;
 use interlane_settlement::{BlockBuilder, Settlement};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 /// A vote counts for this long plus one block time, so that two unrelated suspicions do not add up to a majority.
 const VOTE_LIFETIME: Duration = Duration::from_millis(500);
@@ -51,11 +51,11 @@ impl ControlPool {
     }
 
     /// Returns whether `approved` is new.
-    pub fn insert_change(&mut self, approved: ApprovedChange) -> Result<bool, Refusal> {
+    pub fn insert_change(&mut self, approved: ApprovedChange) -> Result<bool, RequestError> {
         let sequence = approved.change.sequence;
         match self.changes.get(&sequence) {
             Some(pooled) if pooled.change == approved.change => Ok(false),
-            Some(_) => Err(Refusal::Invalid(format!("another change with sequence {sequence} is pending"))),
+            Some(_) => Err(RequestError::Invalid(format!("another change with sequence {sequence} is pending"))),
             None => Ok(self.changes.insert(sequence, approved).is_none()),
         }
     }
@@ -94,9 +94,9 @@ impl ControlPool {
     }
 
     /// Returns whether `request` is new.
-    pub fn insert_fault(&mut self, request: Signed<FaultRequest>) -> Result<bool, Refusal> {
+    pub fn insert_fault(&mut self, request: Signed<FaultRequest>) -> Result<bool, RequestError> {
         if self.faults.len() >= MAX_FAULT_REQUESTS {
-            return Err(Refusal::Unavailable(format!("{MAX_FAULT_REQUESTS} fault requests are pending")));
+            return Err(RequestError::Unavailable(format!("{MAX_FAULT_REQUESTS} fault requests are pending")));
         }
         Ok(self.faults.insert(request.value.sequence, request).is_none())
     }

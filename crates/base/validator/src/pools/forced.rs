@@ -13,7 +13,7 @@ use interlane_primitives::{
     BlockRef, Bytes, ChainId, ChainIndex, ForcedBatch, Height, Item, NodeId, QueueId, Usage, codec, find_fee_parameters,
 };
 use interlane_settlement::{BlockBuilder, Settlement};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 use super::issuance::IssuanceTracker;
 use super::posted_ranges::{PostedRanges, advance_count, is_committed};
@@ -140,19 +140,27 @@ impl ForcedPool {
     }
 
     /// Fails if the origin's quota for the transaction's target is full. The ledger node then submits it again.
-    pub fn insert_transaction(&mut self, transaction: LedgerTransaction, head: &Settlement) -> Result<(), Refusal> {
+    pub fn insert_transaction(
+        &mut self,
+        transaction: LedgerTransaction,
+        head: &Settlement,
+    ) -> Result<(), RequestError> {
         let height = head.header().height;
         if self.renew_transaction(transaction.origin, &transaction.raw, height) {
             return Ok(());
         }
         if transaction.forced.is_some() && self.used_nonces.contains(&transaction.nonce) {
             let (sender, nonce) = transaction.nonce;
-            return Err(Refusal::Unavailable(format!("a transaction of {sender} with nonce {nonce} was just ordered")));
+            return Err(RequestError::Unavailable(format!(
+                "a transaction of {sender} with nonce {nonce} was just ordered"
+            )));
         }
         let target = transaction.find_forced_item(head).map(|forced| forced.chain);
         if !self.quotas.entry(transaction.origin).or_default().reserve_bytes(target, transaction.raw.len()) {
             let chain = target.unwrap_or(head.registry().chains[0].id);
-            return Err(Refusal::Unavailable(format!("the pool of ledger transactions for chain {chain} is full")));
+            return Err(RequestError::Unavailable(format!(
+                "the pool of ledger transactions for chain {chain} is full"
+            )));
         }
         self.known_transactions.insert(transaction.raw.clone(), (transaction.origin, height, transaction.nonce));
         self.transactions.push_back((transaction, target));

@@ -11,7 +11,7 @@ use interlane_wire::base::{
     CertifiedHeader, GetBaseStatus, GetBlocks, GetSettlementSnapshot, ListSettlementSnapshots, SnapshotInfo,
 };
 use interlane_wire::log::{GetLogEntries, LogEntry};
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use parking_lot::Mutex;
 
 use crate::cluster::{Cluster, HOSTS, TIMEOUT, follow_from_genesis};
@@ -364,7 +364,7 @@ fn validator_is_ready_among_peers_that_cannot_be_asked_for_certificates_and_asks
     Simulation::run(10, |simulation| async move {
         let mut cluster = Cluster::start(simulation.clone()).await;
         cluster.finalize_blocks(1500).await;
-        let refusal = Refusal::Unavailable(format!("method {} has no Call handler", GetLogEntries::ID));
+        let refusal = RequestError::Unavailable(format!("method {} has no Call handler", GetLogEntries::ID));
         for (_, network) in cluster.validators.values() {
             let refusal = refusal.clone();
             network.serve_calls(move |_, _: GetLogEntries| std::future::ready(Err(refusal.clone())));

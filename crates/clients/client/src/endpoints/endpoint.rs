@@ -14,7 +14,7 @@ use tokio::time::Instant;
 use crate::client::get_unix_time;
 use crate::handovers::fetch_handovers;
 use crate::text::escape_text;
-use crate::{ClientError, EndpointUrl, InvalidAnswer, Verifier};
+use crate::{ClientError, EndpointUrl, InvalidResponse, Verifier};
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The assumed latency of an endpoint without a current sample.
@@ -83,7 +83,7 @@ impl Endpoint {
         let result = async {
             let rpc = self.connect_http()?;
             match request(rpc.clone()).await {
-                Err(ClientError::InvalidAnswer(InvalidAnswer::Finality(error))) if error.is_unknown_epoch() => {
+                Err(ClientError::InvalidResponse(InvalidResponse::Finality(error))) if error.is_unknown_epoch() => {
                     fetch_handovers(&rpc, self.verifier.epochs()).await?;
                     request(rpc).await
                 }
@@ -96,7 +96,7 @@ impl Endpoint {
                 timer.is_answered = true;
                 return result;
             }
-            Err(error @ ClientError::InvalidAnswer(InvalidAnswer::Json(_))) => {
+            Err(error @ ClientError::InvalidResponse(InvalidResponse::Json(_))) => {
                 self.find_unsupported_rules().await.unwrap_or(error)
             }
             Err(error) => error,

@@ -12,15 +12,15 @@ use super::*;
 #[derive(Clone, Copy, Debug)]
 enum Behavior {
     /// Answers with the value after the milliseconds.
-    Answer(Option<u64>, u64),
+    Respond(Option<u64>, u64),
     Refuse(ErrorCode),
     Dead,
     Hung,
 }
 use Behavior::*;
 
-const CORRECT: Behavior = Answer(Some(7), 0);
-const ABSENT: Behavior = Answer(None, 0);
+const CORRECT: Behavior = Respond(Some(7), 0);
+const ABSENT: Behavior = Respond(None, 0);
 
 fn create_endpoints(urls: &[String]) -> Endpoints {
     let vectors: serde_json::Value = serde_json::from_str(include_str!("../../tests/proof-vectors.json")).unwrap();
@@ -46,8 +46,8 @@ impl MockChain {
         let index = (0..10).find(|index| description.contains(&format!("endpoint-{index}."))).unwrap();
         self.asked_indexes.borrow_mut().push(index);
         match self.behaviors[index] {
-            Answer(value, 0) => Ok(value),
-            Answer(value, latency_ms) => {
+            Respond(value, 0) => Ok(value),
+            Respond(value, latency_ms) => {
                 sleep(Duration::from_millis(latency_ms)).await;
                 Ok(value)
             }
@@ -78,7 +78,7 @@ fn list_placements(faulty: Behavior, others: Behavior, count: usize) -> impl Ite
 
 #[tokio::test]
 async fn a_hung_slow_or_dead_endpoint_is_not_asked_again() {
-    for faulty in [Hung, Answer(None, 400), Dead] {
+    for faulty in [Hung, Respond(None, 400), Dead] {
         for (index, chain) in list_placements(faulty, ABSENT, 4).enumerate() {
             chain.send_requests().await;
             assert!(!chain.send_requests().await.contains(&index), "{faulty:?} at {index}");
@@ -98,7 +98,7 @@ async fn requests_end_although_the_only_other_endpoint_hangs() {
 async fn endpoints_that_have_timed_out_are_asked_but_not_awaited() {
     let now_seconds = crate::client::get_unix_time().as_secs();
     let sample = serde_json::json!({ "latencyUs": 10_000_000, "timestampSeconds": now_seconds });
-    for behaviors in [[CORRECT, Hung, Hung], [Answer(Some(8), 0), CORRECT, CORRECT]] {
+    for behaviors in [[CORRECT, Hung, Hung], [Respond(Some(8), 0), CORRECT, CORRECT]] {
         let chain = MockChain::new(&behaviors);
         for endpoint in &chain.endpoints.0[1..] {
             *endpoint.sample.lock() = serde_json::from_value(sample.clone()).unwrap();
@@ -109,8 +109,8 @@ async fn endpoints_that_have_timed_out_are_asked_but_not_awaited() {
 
 #[tokio::test]
 async fn one_fast_liar_decides_nothing() {
-    let slow = Answer(Some(7), STRAGGLER_TIMEOUT.as_millis() as u64 * 2);
-    let liars = [ABSENT, Answer(Some(8), 0), Refuse(ErrorCode::ExecutionReverted)].into_iter();
+    let slow = Respond(Some(7), STRAGGLER_TIMEOUT.as_millis() as u64 * 2);
+    let liars = [ABSENT, Respond(Some(8), 0), Refuse(ErrorCode::ExecutionReverted)].into_iter();
     let chains = liars.flat_map(|liar| list_placements(liar, slow, 4).chain(list_placements(liar, CORRECT, 3)));
     let check_chain = async |chain: MockChain| {
         assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
@@ -122,7 +122,7 @@ async fn one_fast_liar_decides_nothing() {
 
 #[tokio::test]
 async fn slow_endpoints_are_awaited_once_an_equally_slow_one_has_answered() {
-    let chain = MockChain::new(&[Answer(Some(8), 0), Answer(Some(7), 2500), Answer(Some(7), 2700)]);
+    let chain = MockChain::new(&[Respond(Some(8), 0), Respond(Some(7), 2500), Respond(Some(7), 2700)]);
     for _ in 0..2 {
         assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
     }
@@ -130,7 +130,7 @@ async fn slow_endpoints_are_awaited_once_an_equally_slow_one_has_answered() {
 
 /// Returns a chain with a liar, `second` and `third`. The stored latency of `third` is that of a request that timed out.
 fn create_recovered_chain(second: Behavior, third: Behavior) -> MockChain {
-    let chain = MockChain::new(&[Answer(Some(8), 0), second, third]);
+    let chain = MockChain::new(&[Respond(Some(8), 0), second, third]);
     let now_seconds = crate::client::get_unix_time().as_secs();
     let sample = serde_json::json!({ "latencyUs": 10_000_000, "timestampSeconds": now_seconds });
     *chain.endpoints.0[2].sample.lock() = serde_json::from_value(sample).unwrap();
@@ -139,8 +139,8 @@ fn create_recovered_chain(second: Behavior, third: Behavior) -> MockChain {
 
 #[tokio::test]
 async fn two_different_votes_wait_for_a_slow_or_recovered_third() {
-    let slow_chain = MockChain::new(&[Answer(Some(8), 0), Answer(Some(7), 1200), Answer(Some(7), 2600)]);
-    for chain in [slow_chain, create_recovered_chain(CORRECT, Answer(Some(7), 150))] {
+    let slow_chain = MockChain::new(&[Respond(Some(8), 0), Respond(Some(7), 1200), Respond(Some(7), 2600)]);
+    for chain in [slow_chain, create_recovered_chain(CORRECT, Respond(Some(7), 150))] {
         let mut votes = chain.endpoints.fetch_votes(PartialOrd::le, |rpc| chain.respond(rpc)).await.unwrap();
         votes.sort_unstable();
         assert_eq!(votes, [Some(7), Some(7), Some(8)]);
@@ -165,15 +165,15 @@ async fn rising_counters_do_not_wait_for_a_hung_endpoint() {
 
 #[tokio::test]
 async fn a_recovered_endpoint_completes_an_agreement() {
-    let chain = create_recovered_chain(CORRECT, Answer(Some(7), 1500));
+    let chain = create_recovered_chain(CORRECT, Respond(Some(7), 1500));
     assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
-    let chain = create_recovered_chain(CORRECT, Answer(Some(7), 1500));
+    let chain = create_recovered_chain(CORRECT, Respond(Some(7), 1500));
     assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
 }
 
 #[tokio::test]
 async fn a_vote_and_a_refusal_wait_for_a_recovered_third() {
-    let chain = create_recovered_chain(Refuse(ErrorCode::ExecutionReverted), Answer(None, 150));
+    let chain = create_recovered_chain(Refuse(ErrorCode::ExecutionReverted), Respond(None, 150));
     let refuse_call = async |rpc| match chain.respond(rpc).await? {
         None => Err(ClientError::Refused {
             code: ErrorCode::ExecutionReverted as i32,
@@ -220,7 +220,7 @@ async fn a_denial_needs_two_endpoints_if_there_are_two() {
 
 #[tokio::test]
 async fn the_only_node_with_old_history_is_found() {
-    for chain in list_placements(Answer(Some(7), 100), Refuse(ErrorCode::PrunedHistory), 4) {
+    for chain in list_placements(Respond(Some(7), 100), Refuse(ErrorCode::PrunedHistory), 4) {
         assert_eq!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
     }
 }

@@ -15,7 +15,7 @@ use interlane_rpc_types::{QueueSuffix, StateProofs, SuffixProof};
 
 use super::{MAX_STATEMENT_ASSETS, Statement};
 use crate::verifier::check_field;
-use crate::{InvalidAnswer, Verifier};
+use crate::{InvalidResponse, Verifier};
 
 /// What a valid statement says.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -73,7 +73,7 @@ pub enum Direction {
 }
 
 /// Checks `proofs` against its own record, and returns the values of `keys`.
-pub(super) fn verify_chain(proofs: &StateProofs, keys: &[Hash]) -> Result<Vec<Hash>, InvalidAnswer> {
+pub(super) fn verify_chain(proofs: &StateProofs, keys: &[Hash]) -> Result<Vec<Hash>, InvalidResponse> {
     let (commitment, mut outbox, mut next_index) = (&proofs.record.commitment, IndexTree::default(), 0);
     for &(peer, record) in &proofs.channels {
         check_field("order of the channels", true, (next_index..MAX_CHAINS).contains(&peer.0.into()))?;
@@ -92,7 +92,7 @@ pub(super) fn verify_chain(proofs: &StateProofs, keys: &[Hash]) -> Result<Vec<Ha
 }
 
 /// Checks that `chains` have the records of all chains under `header`.
-pub(super) fn verify_records(header: &Header, chains: &[StateProofs]) -> Result<(), InvalidAnswer> {
+pub(super) fn verify_records(header: &Header, chains: &[StateProofs]) -> Result<(), InvalidResponse> {
     check_field("number of chains", header.chain_count.into(), chains.len())?;
     let mut tree = IndexTree::default();
     (0..).zip(chains).for_each(|(index, chain)| tree.set(ChainIndex(index), chain.record.compute_hash()));
@@ -124,7 +124,7 @@ impl OpenSuffixes {
     }
 
     /// Checks that `proof` has the next entries, removes those, and returns their consumer.
-    pub fn verify_next(&mut self, network_id: NetworkId, proof: &SuffixProof) -> Result<ChainId, InvalidAnswer> {
+    pub fn verify_next(&mut self, network_id: NetworkId, proof: &SuffixProof) -> Result<ChainId, InvalidResponse> {
         check_field("presence of further entries", !self.0.is_empty(), true)?;
         let (suffix, head) = &mut self.0[0];
         check_field("kind of the entries", suffix.kind, proof.entries.kind())?;
@@ -138,7 +138,7 @@ impl OpenSuffixes {
 
 impl Statement {
     /// Checks every proof against the genesis and the handovers of `verifier`, which learns the later ones.
-    pub fn verify(&self, verifier: &Verifier) -> Result<Summary, InvalidAnswer> {
+    pub fn verify(&self, verifier: &Verifier) -> Result<Summary, InvalidResponse> {
         for handover in self.handovers.iter().skip(verifier.epochs().get_newest().number as usize) {
             verifier.epochs().add_handover(handover).map_err(VerificationError::from)?;
         }
@@ -173,7 +173,7 @@ impl Statement {
         values: &[Vec<Hash>],
         wallet: Address,
         network_id: NetworkId,
-    ) -> Result<(), InvalidAnswer> {
+    ) -> Result<(), InvalidResponse> {
         for (offset, summary) in summaries.iter_mut().enumerate() {
             summary.amounts = values.iter().map(|values| decode_balance(&values[offset])).collect();
         }
@@ -202,11 +202,11 @@ impl Statement {
         values: &[Vec<Hash>],
         registry: &Registry,
         verifier: &Verifier,
-    ) -> Result<(), InvalidAnswer> {
+    ) -> Result<(), InvalidResponse> {
         // Until then, a chain that has been idle since the upgrade has its totals outside the trie.
         let rules = &self.registry.finality.headers[0].rules;
         if !rules.version.has(Feature::Releases) || rules.has_open_escrow {
-            return Err(InvalidAnswer::OpenEscrow);
+            return Err(InvalidResponse::OpenEscrow);
         }
         check_field("number of outboxes", 0, self.open_entries.len())?;
         let issued_asset_count = match self.chains[0].record.commitment.block_number {

@@ -11,7 +11,7 @@ use std::{
 
 use interlane_primitives::NodeId;
 use interlane_runtime::{Listener, Task};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use parking_lot::Mutex;
 
 use super::{
@@ -133,7 +133,7 @@ impl Connection {
         Ok(())
     }
 
-    fn start_handler(&mut self, frame: Frame, responder: &mut Responder) -> Result<(), Refusal> {
+    fn start_handler(&mut self, frame: Frame, responder: &mut Responder) -> Result<(), RequestError> {
         let Frame { kind, method, stream_id, payload } = frame;
         let target = Target::Request(Direction::Incoming, method);
         let Some(payload) = self.network.0.interceptors.apply(target, self.peer, payload) else { return Ok(()) };
@@ -143,10 +143,12 @@ impl Connection {
             return Err(create_missing_handler_refusal(method, kind));
         };
         if self.allowance.outbox.get_queued_bytes(method) >= MAX_UNREAD_BYTES / 4 {
-            return Err(Refusal::Unavailable(format!("earlier responses of method {method} are unread")));
+            return Err(RequestError::Unavailable(format!("earlier responses of method {method} are unread")));
         }
         if is_subscription && self.subscriptions.len() >= MAX_SUBSCRIPTIONS_PER_CONNECTION {
-            return Err(Refusal::Unavailable(format!("{MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions are open")));
+            return Err(RequestError::Unavailable(format!(
+                "{MAX_SUBSCRIPTIONS_PER_CONNECTION} subscriptions are open"
+            )));
         }
         let permit = self.allowance.admit_request(payload.len())?;
         if let Some(future) = handler(responder.clone(), &payload)? {

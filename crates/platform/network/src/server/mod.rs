@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use interlane_primitives::{NodeId, codec};
-use interlane_wire::{Method, Payload, Refusal};
+use interlane_wire::{Method, Payload, RequestError};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
@@ -30,7 +30,7 @@ use crate::{
 const MAX_UNREAD_BYTES: usize = 2 * MAX_RESPONSE_BYTES;
 
 /// Decodes a request and starts to handle it. The future, if there is one, sends the responses.
-type Handler = Arc<dyn Fn(Responder, &[u8]) -> Result<Option<BoxFuture<'static, ()>>, Refusal> + Send + Sync>;
+type Handler = Arc<dyn Fn(Responder, &[u8]) -> Result<Option<BoxFuture<'static, ()>>, RequestError> + Send + Sync>;
 
 #[derive(Default)]
 pub(crate) struct Handlers {
@@ -44,12 +44,12 @@ fn create_handler<M: Method>(
     start: impl Fn(Responder, M) -> Option<BoxFuture<'static, ()>> + Send + Sync + 'static,
 ) -> Handler {
     Arc::new(move |responder, payload| {
-        Ok(start(responder, codec::decode(payload).map_err(|error| Refusal::Invalid(error.to_string()))?))
+        Ok(start(responder, codec::decode(payload).map_err(|error| RequestError::Invalid(error.to_string()))?))
     })
 }
 
-fn create_missing_handler_refusal(method: u16, kind: Kind) -> Refusal {
-    Refusal::Unavailable(format!("method {method} has no {kind:?} handler"))
+fn create_missing_handler_refusal(method: u16, kind: Kind) -> RequestError {
+    RequestError::Unavailable(format!("method {method} has no {kind:?} handler"))
 }
 
 impl NetworkError {
@@ -92,7 +92,7 @@ impl Responder {
     fn send_response(&self, payload: Bytes) {
         match self.network.0.interceptors.apply(Target::Response(Direction::Outgoing, self.method), self.peer, payload)
         {
-            Some(payload) if payload.len() > MAX_RESPONSE_BYTES => self.send_refusal(&Refusal::Invalid(format!(
+            Some(payload) if payload.len() > MAX_RESPONSE_BYTES => self.send_refusal(&RequestError::Invalid(format!(
                 "the response has {} bytes, the maximum is {MAX_RESPONSE_BYTES}",
                 payload.len()
             ))),
@@ -101,15 +101,15 @@ impl Responder {
         }
     }
 
-    fn send_result(&self, result: Result<impl Payload, Refusal>) {
+    fn send_result(&self, result: Result<impl Payload, RequestError>) {
         match result {
             Ok(response) => self.send_response(codec::encode(&response).into()),
             Err(refusal) => self.send_refusal(&refusal),
         }
     }
 
-    fn send_refusal(&self, refusal: &Refusal) {
-        self.send_frame(Kind::Refusal, codec::encode(refusal).into());
+    fn send_refusal(&self, refusal: &RequestError) {
+        self.send_frame(Kind::RequestError, codec::encode(refusal).into());
     }
 }
 
@@ -145,7 +145,7 @@ impl Network {
         let handler: Handler = Arc::new(move |responder, payload| {
             // The caller's link and its unread responses bound the work of a call, but not that of a discarded response.
             if responder.stream_id.is_none() && size_of::<M::Response>() > 0 {
-                return Err(Refusal::Invalid(format!("{} is not a notification", M::NAME)));
+                return Err(RequestError::Invalid(format!("{} is not a notification", M::NAME)));
             }
             let diversion = responder.network.0.handlers.diversions.read().get(&(M::ID, is_subscription)).cloned();
             match diversion.map_or(Ok(None), |diversion| diversion(responder.clone(), payload))? {
@@ -167,7 +167,7 @@ impl Network {
     /// returns run concurrently and to completion, even if the caller has gone.
     pub fn serve_calls<M: Method, F>(&self, handler: impl Fn(NodeId, M) -> F + Send + Sync + 'static)
     where
-        F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+        F: Future<Output = Result<M::Response, RequestError>> + Send + 'static,
     {
         self.set_handler(false, move |responder, request| {
             Some(handler(responder.peer, request).map(move |result| responder.send_result(result)).boxed())
@@ -177,7 +177,7 @@ impl Network {
     /// Answers the calls of `M` for which `handler` returns a future, in place of the handler of [`Self::serve_calls`].
     pub fn divert_calls<M: Method, F>(&self, handler: impl Fn(NodeId, M) -> Option<F> + Send + Sync + 'static)
     where
-        F: Future<Output = Result<M::Response, Refusal>> + Send + 'static,
+        F: Future<Output = Result<M::Response, RequestError>> + Send + 'static,
     {
         let diversion = create_handler(move |responder, request| {
             Some(handler(responder.peer, request)?.map(move |result| responder.send_result(result)).boxed())
@@ -200,7 +200,7 @@ impl Network {
         &self,
         handler: impl Fn(NodeId, M, Publisher<M::Response>) -> F + Send + Sync + 'static,
     ) where
-        F: Future<Output = Result<(), Refusal>> + Send + 'static,
+        F: Future<Output = Result<(), RequestError>> + Send + 'static,
     {
         self.set_handler(true, move |responder, request| {
             let publisher = Publisher { responder: responder.clone(), marker: PhantomData };

@@ -10,7 +10,7 @@ use std::{
 };
 
 use interlane_runtime::Instant;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{budget::Budget, outbox::Outbox};
@@ -92,11 +92,11 @@ impl Quota {
 
 impl Allowance {
     /// Returns the permit that a request of `payload_bytes` holds while its handler runs.
-    pub fn admit_request(&self, payload_bytes: usize) -> Result<OwnedSemaphorePermit, Refusal> {
+    pub fn admit_request(&self, payload_bytes: usize) -> Result<OwnedSemaphorePermit, RequestError> {
         let unit_count = 1 + (payload_bytes / REQUEST_UNIT_BYTES) as u32;
         let permit = self.requests.iter().find_map(|permits| permits.clone().try_acquire_many_owned(unit_count).ok());
         permit.ok_or_else(|| {
-            Refusal::Unavailable(format!("{MAX_OPEN_REQUESTS} requests, or too many large ones, are open"))
+            RequestError::Unavailable(format!("{MAX_OPEN_REQUESTS} requests, or too many large ones, are open"))
         })
     }
 }

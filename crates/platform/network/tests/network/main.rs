@@ -17,7 +17,7 @@ use interlane_runtime::{
     simulation::{LinkConfig, Simulation},
 };
 use interlane_wire::{
-    Refusal, define_methods,
+    RequestError, define_methods,
     storage::{GetBatches, MAX_REQUESTED_BATCHES},
 };
 use parking_lot::Mutex;
@@ -78,7 +78,7 @@ fn start_server(runtime: &Runtime, address: &str) -> Server {
     let arrivals = server.arrivals.clone();
     server.network.serve_calls(move |_, Echo(bytes)| {
         arrivals.lock().push(bytes.len() as u64);
-        async { if bytes.is_empty() { Err(Refusal::Invalid("empty".into())) } else { Ok(bytes) } }
+        async { if bytes.is_empty() { Err(RequestError::Invalid("empty".into())) } else { Ok(bytes) } }
     });
     let arrivals = server.arrivals.clone();
     server.network.serve_notifications(move |_, Record(value)| arrivals.lock().push(value));
@@ -120,7 +120,7 @@ async fn exchanges_large_and_small_messages_over_tcp() {
         let bytes: Vec<u8> = (0..length).map(|index| (index % 251) as u8).collect();
         assert_eq!(client.call(peer, &Echo(bytes.clone()), TIMEOUT).await, Ok(bytes));
     }
-    assert_eq!(client.call(peer, &Echo(vec![]), TIMEOUT).await, Err(Refusal::Invalid("empty".into()).into()));
+    assert_eq!(client.call(peer, &Echo(vec![]), TIMEOUT).await, Err(RequestError::Invalid("empty".into()).into()));
 }
 
 #[test]
@@ -238,11 +238,11 @@ fn refuses_bad_requests_and_keeps_the_connection() {
         let mut subscription = client.subscribe(peer, &Count { item_count: 12, padding_bytes: 1 << 20 });
         assert!(matches!(
             client.call(peer, &TruncatedRecord(0), TIMEOUT).await,
-            Err(NetworkError::Refused(Refusal::Invalid(_)))
+            Err(NetworkError::Refused(RequestError::Invalid(_)))
         ));
         assert!(matches!(
             client.call(peer, &Unknown, TIMEOUT).await,
-            Err(NetworkError::Refused(Refusal::Unavailable(_)))
+            Err(NetworkError::Refused(RequestError::Unavailable(_)))
         ));
         assert!(matches!(
             client.call(peer, &Echo(vec![0; MAX_REQUEST_BYTES]), TIMEOUT).await,
@@ -263,7 +263,7 @@ fn anonymous_peers_cannot_exhaust_a_registered_peers_quota() {
         let _calls: Vec<_> = (0..4096).map(|_| client.call(peer, &Echo(vec![]), TIMEOUT)).collect();
         assert!(matches!(
             client.call(peer, &Echo(vec![]), TIMEOUT).await,
-            Err(NetworkError::Refused(Refusal::Unavailable(_)))
+            Err(NetworkError::Refused(RequestError::Unavailable(_)))
         ));
         let registered = Network::new(simulation.runtime(), NetworkId::default(), NodeKey::from_secret([3; 32]));
         registered.set_address(peer, &server.address);
@@ -329,7 +329,7 @@ fn a_running_request_counts_by_its_size() {
         server.network.serve_calls(|_, _: Echo| std::future::pending());
         let _calls: Vec<_> = (0..4000).map(|_| client.call(peer, &Echo(vec![]), TIMEOUT)).collect();
         let result = client.call(peer, &Echo(vec![0; 15 << 20]), TIMEOUT).await;
-        assert!(matches!(result, Err(NetworkError::Refused(Refusal::Unavailable(_)))), "{result:?}");
+        assert!(matches!(result, Err(NetworkError::Refused(RequestError::Unavailable(_)))), "{result:?}");
         assert_eq!(client.call(peer, &Record(0), TIMEOUT).await, Ok(()));
     });
 }

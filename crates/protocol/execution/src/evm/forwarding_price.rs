@@ -9,7 +9,7 @@ use revm::context::JournalTr;
 
 use super::balances::{read_slot, replace_slot};
 use super::gateway_state::GatewayState;
-use super::{Machine, StateJournal};
+use super::{BlockEvm, StateJournal};
 
 /// The gateway's slot with that drain time, while it is ahead of the chain's. It is above those of the channels.
 const DRAIN_TIME_SLOT: U256 = U256::from_limbs([1 << 32, 0, 0, 0]);
@@ -28,7 +28,7 @@ pub fn compute_send_cost(gateway: &GatewayState, journal: &mut StateJournal, fee
     (U256::from(fee) * U256::from(price.max(gateway.base_fee)) / U256::from(gateway.base_fee)).saturating_to()
 }
 
-impl Machine {
+impl BlockEvm {
     /// Ends a block whose load is `load_gas` without the `forwarded_gas`. `drain_time` is that of its parent.
     pub fn advance_forwarding_price(&mut self, drain_time: DrainTime, load_gas: u64, forwarded_gas: u64) {
         let (gateway, journal) = (&self.0.ctx.chain, &mut self.0.ctx.journaled_state);

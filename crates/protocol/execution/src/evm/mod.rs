@@ -111,9 +111,9 @@ pub fn encode_log(address: Address, event: &impl SolEvent) -> Log {
 }
 
 /// The EVM of the block after one state.
-pub struct Machine(ChainEvm);
+pub struct BlockEvm(ChainEvm);
 
-impl Machine {
+impl BlockEvm {
     pub fn new(parent: &ChainState, registry: Arc<RegistryView>, timestamp_ms: u64) -> Self {
         let gateway = GatewayState::new(parent, registry.clone(), timestamp_ms);
         let block = BlockEnv {

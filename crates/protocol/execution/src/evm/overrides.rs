@@ -7,7 +7,7 @@ use interlane_primitives::{Address, Bytes, Hash};
 use revm::context::JournalTr;
 use revm::state::{Bytecode, EvmStorageSlot};
 
-use super::{Machine, is_ethereum_precompile};
+use super::{BlockEvm, is_ethereum_precompile};
 use crate::CallError;
 
 #[derive(Clone, Debug, Default)]
@@ -37,7 +37,7 @@ pub struct BlockOverrides {
     pub base_fee: Option<u64>,
 }
 
-impl Machine {
+impl BlockEvm {
     /// Applies all of `overrides` but the base fee, which depends on each call.
     pub fn apply_overrides(&mut self, overrides: &Overrides) -> Result<(), CallError> {
         let (context, block) = (&mut self.0.ctx, &overrides.block);

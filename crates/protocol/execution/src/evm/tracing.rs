@@ -16,7 +16,7 @@ use revm::{Database, Inspector};
 
 use super::database::StateDatabase;
 use super::handler::{FrameRunner, UntracedFrames, run_frames};
-use super::{ChainEvm, EvmContext, EvmError, Machine};
+use super::{BlockEvm, ChainEvm, EvmContext, EvmError};
 use crate::layout::find_slot_holder;
 
 /// An inspector that may halt a frame, but cannot replace a frame's result at its start.
@@ -88,7 +88,7 @@ impl AccessRecorder {
     }
 }
 
-impl Machine {
+impl BlockEvm {
     pub fn replace_tracer(&mut self, tracer: Option<Box<dyn Tracer>>) -> Option<Box<dyn Tracer>> {
         std::mem::replace(&mut self.0.inspector, tracer)
     }

@@ -15,7 +15,7 @@ use super::balance_table::{BalanceEntry, Location};
 use super::balances::{add_to_balance, subtract_from_balance};
 use super::precompile::compute_call_gas;
 use super::token::validate_transfer;
-use super::{CallOutcome, EvmContext, Machine, StateJournal, encode_log};
+use super::{BlockEvm, CallOutcome, EvmContext, StateJournal, encode_log};
 use crate::Transaction;
 use crate::abi::IERC20::{Transfer, transferCall};
 use crate::gas::{SPEC, TOKEN_WRITE_GAS};
@@ -30,7 +30,7 @@ struct Movement {
     call_gas: u64,
 }
 
-impl Machine {
+impl BlockEvm {
     /// Returns `None`, and has no effect, unless `transaction` is a transfer that succeeds.
     pub fn run_transfer(&mut self, transaction: &Transaction) -> Option<CallOutcome> {
         let (context, sender) = (&mut self.0.ctx, transaction.sender);

@@ -13,7 +13,7 @@ use super::replay::{FeedPosition, Replay, ReplayError};
 use super::sync::{
     FailureCause, MAX_LIVE_BACKLOG, SyncAction, SyncOutcome, SyncPosition, SyncState, select_sync_action,
 };
-use super::{ChainDriver, Halt, Progress, Recovery};
+use super::{ChainDriver, ChainProgress, Halt, Recovery};
 use crate::batches::BatchError;
 
 /// See [`crate::Config::max_replay_duration`].
@@ -24,7 +24,7 @@ const REPLAY_CHECK_COUNT: u32 = 4;
 const BUSY_BLOCK_REPLAY_DURATION: Duration = Duration::from_millis(20);
 
 /// Returns `None` until both the state and the chain's record are known.
-fn find_sync_position(progress: &Progress) -> Option<SyncPosition> {
+fn find_sync_position(progress: &ChainProgress) -> Option<SyncPosition> {
     let (record, _) = progress.get_finalized_record().zip(progress.finalized())?;
     let commitment = &record.chain.record.commitment;
     Some(SyncPosition {
@@ -37,7 +37,7 @@ fn find_sync_position(progress: &Progress) -> Option<SyncPosition> {
 }
 
 /// Returns how many blocks the newest possible snapshot would skip.
-fn count_skippable_blocks(progress: &Progress) -> u64 {
+fn count_skippable_blocks(progress: &ChainProgress) -> u64 {
     let committed_number =
         progress.get_finalized_record().map_or(0, |record| record.chain.record.commitment.block_number);
     committed_number.saturating_sub(progress.get_tip_number())
@@ -102,7 +102,7 @@ impl ChainDriver {
         peer_timeout: Duration,
         recovery: &Recovery,
     ) -> Result<SyncOutcome, Halt> {
-        let required_number = self.chain.update_progress(Progress::start_replay);
+        let required_number = self.chain.update_progress(ChainProgress::start_replay);
         let _permit = self.limits.recovery_permits.acquire().await;
         let replay = self.replay_blocks(min_height, required_number, peer_timeout, recovery);
         let result = tokio::select! {
@@ -140,7 +140,7 @@ impl ChainDriver {
                 && input.number >= progress.inputs().start().number
                 && input.number + MAX_LIVE_BACKLOG >= progress.get_finalized_input_number()
         };
-        let find_start = |progress: &Progress| {
+        let find_start = |progress: &ChainProgress| {
             let executed = progress.pending().iter().map(|block| block.executed.state.clone()).collect();
             Some((progress.finalized()?.clone(), executed))
         };
@@ -221,7 +221,8 @@ impl ChainDriver {
         let prefers_replay = has_state && (self.chain.index() == ChainIndex::LEDGER || !self.chain.is_verifier());
         let limit = self.node.config.max_replay_duration * if prefers_replay { OPERATOR_REPLAY_FACTOR } else { 1 };
         loop {
-            let find_count = |progress: &Progress| Some(count_skippable_blocks(progress)).filter(|&count| count > 0);
+            let find_count =
+                |progress: &ChainProgress| Some(count_skippable_blocks(progress)).filter(|&count| count > 0);
             let missing_count = self.chain.wait_until(find_count).await;
             let is_long = BUSY_BLOCK_REPLAY_DURATION.mul_f64(missing_count as f64) > limit;
             // A snapshot holds only what the history has written, so it costs less than a replay of most of that history.

@@ -14,7 +14,7 @@ use std::time::Duration;
 use interlane_primitives::limits::MAX_REPORT_RELEASES;
 use interlane_runtime::JobClass;
 
-use super::{ChainDriver, PendingBlock, Progress};
+use super::{ChainDriver, ChainProgress, PendingBlock};
 use crate::context::record_stage;
 
 /// A verifier with at most this many unhashed blocks skips none.
@@ -34,7 +34,7 @@ fn select_number(last_number: u64, tip_number: u64) -> Option<u64> {
 }
 
 /// Returns the executed blocks to hash next, oldest first: the committed ones, then one for a verifier to attest to.
-fn list_blocks_to_hash(progress: &Progress, is_verifier: bool) -> Vec<Arc<PendingBlock>> {
+fn list_blocks_to_hash(progress: &ChainProgress, is_verifier: bool) -> Vec<Arc<PendingBlock>> {
     let reported = progress.pending().iter().rfind(|block| block.report.get().is_some());
     let reported_number = reported.map_or(progress.get_finalized_number(), |block| block.number());
     let selected = select_number(reported_number.max(progress.get_committed_number()), progress.get_tip_number());
@@ -43,7 +43,7 @@ fn list_blocks_to_hash(progress: &Progress, is_verifier: bool) -> Vec<Arc<Pendin
 }
 
 /// Returns the newest executed block that the base layer could commit now.
-fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
+fn find_uncommitted_block(progress: &ChainProgress) -> Option<Arc<PendingBlock>> {
     let number = progress.inputs().get_confirmed_tip().number.min(progress.get_tip_number());
     progress.get_pending_block(number).filter(|_| number > progress.get_committed_number()).cloned()
 }
@@ -51,7 +51,7 @@ fn find_uncommitted_block(progress: &Progress) -> Option<Arc<PendingBlock>> {
 /// Returns the longest run of blocks, from the first uncommitted one up to `last`, whose releases fit one report.
 ///
 /// It starts at the commitment in the base layer's head. A reorg lowers that, and so lengthens the next report.
-fn list_reported_blocks(progress: &Progress, last: &Arc<PendingBlock>) -> Vec<Arc<PendingBlock>> {
+fn list_reported_blocks(progress: &ChainProgress, last: &Arc<PendingBlock>) -> Vec<Arc<PendingBlock>> {
     if !progress.get_pending_block(last.number()).is_some_and(|block| Arc::ptr_eq(block, last)) {
         return Vec::new();
     }
@@ -72,10 +72,11 @@ fn list_reported_blocks(progress: &Progress, last: &Arc<PendingBlock>) -> Vec<Ar
 impl ChainDriver {
     /// Hashes and attests to new blocks, and repeats an attestation that was lost or dropped by a reorg.
     pub(super) async fn report_commitments(&self) -> Infallible {
-        let find_new_blocks = |progress: &Progress| {
+        let find_new_blocks = |progress: &ChainProgress| {
             Some(list_blocks_to_hash(progress, self.chain.is_verifier())).filter(|blocks| !blocks.is_empty())
         };
-        let find_repeat = |progress: &Progress| find_uncommitted_block(progress).filter(|_| self.chain.is_verifier());
+        let find_repeat =
+            |progress: &ChainProgress| find_uncommitted_block(progress).filter(|_| self.chain.is_verifier());
         loop {
             let wait_for_repeat = async {
                 self.chain.wait_until(find_repeat).await;

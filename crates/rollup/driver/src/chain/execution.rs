@@ -10,7 +10,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tracing::{debug, warn};
 
 use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
-use super::{ChainDriver, Halt, PendingBlock, Progress, RETRY_DELAY};
+use super::{ChainDriver, ChainProgress, Halt, PendingBlock, RETRY_DELAY};
 use crate::batches::BatchService;
 use crate::context::record_stage;
 use crate::headers::ExecutionView;
@@ -79,7 +79,7 @@ impl ChainDriver {
         };
         let first = ReadyInput { input, batches };
         loop {
-            let is_ordered = |progress: &Progress| {
+            let is_ordered = |progress: &ChainProgress| {
                 progress.inputs().get_confirmed_tip().number >= cursor.number && !progress.inputs().contradicts(cursor)
             };
             let run_job = async {
@@ -130,7 +130,7 @@ impl ChainDriver {
         });
         let mut pushed_cursor = None;
         let last = loop {
-            let is_obsolete = |progress: &Progress| progress.inputs().contradicts(pushed_cursor?).then_some(());
+            let is_obsolete = |progress: &ChainProgress| progress.inputs().contradicts(pushed_cursor?).then_some(());
             let block: Arc<PendingBlock> = tokio::select! {
                 biased;
                 () = self.chain.wait_until(is_obsolete), if pushed_cursor.is_some() => return Ok(()),
@@ -219,7 +219,7 @@ impl ChainDriver {
     pub(super) async fn wait_for_disk(&self) {
         let budgeted_key_count = self.node.config.state_memory_bytes / BUDGET_BYTES_PER_UNPERSISTED_KEY;
         let due_key_count = budgeted_key_count.clamp(MAX_UNPERSISTED_KEYS / 128, MAX_UNPERSISTED_KEYS / 4);
-        let find_room = |progress: &Progress| {
+        let find_room = |progress: &ChainProgress| {
             let lacks_checkpoint = self.must_wait_for_checkpoint(progress);
             if lacks_checkpoint || progress.unpersisted().key_count() > due_key_count {
                 self.node.checkpoints.request_checkpoint();
@@ -233,7 +233,7 @@ impl ChainDriver {
 
     /// Returns whether the finalized keys that are not on the disk leave no memory for another block. While most changes
     /// are not final yet, a checkpoint would free little.
-    fn must_wait_for_checkpoint(&self, progress: &Progress) -> bool {
+    fn must_wait_for_checkpoint(&self, progress: &ChainProgress) -> bool {
         let key_count = progress.unpersisted().key_count();
         key_count > MAX_UNPERSISTED_KEYS
             || (key_count > self.get_blocking_key_count()
@@ -242,7 +242,7 @@ impl ChainDriver {
     }
 
     /// Returns whether execution is far ahead of a block that only needs hashing to become final, and so fit for a checkpoint.
-    fn must_wait_for_finalization(&self, progress: &Progress) -> bool {
+    fn must_wait_for_finalization(&self, progress: &ChainProgress) -> bool {
         let oldest = progress.get_oldest_unchecked(true);
         let committed = oldest.and_then(|oldest| progress.get_pending_block(oldest.commitment.block_number));
         committed.is_some_and(|block| block.report.get().is_none())
@@ -269,7 +269,7 @@ impl ChainDriver {
     }
 }
 
-fn find_next_step(progress: &Progress, batches: &BatchService) -> Option<Step> {
+fn find_next_step(progress: &ChainProgress, batches: &BatchService) -> Option<Step> {
     let Some(last_number) = progress.find_common_number() else { return Some(Step::Replay) };
     if last_number < progress.get_tip_number() {
         return Some(Step::RollBack { last_number });
@@ -279,7 +279,7 @@ fn find_next_step(progress: &Progress, batches: &BatchService) -> Option<Step> {
 }
 
 /// Returns the input after `parent`, if it can be executed now.
-fn find_next_input(progress: &Progress, parent: &ChainState, batches: &BatchService) -> Option<Arc<ChainInput>> {
+fn find_next_input(progress: &ChainProgress, parent: &ChainState, batches: &BatchService) -> Option<Arc<ChainInput>> {
     let input = progress.inputs().get_input(parent.header().number + 1)?;
     (batches.is_available(input) && !progress.must_wait_for_hashing(parent)).then(|| input.clone())
 }

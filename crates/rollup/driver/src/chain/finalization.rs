@@ -6,12 +6,12 @@ use interlane_execution::ChainState;
 use interlane_history::BlockCommitment;
 use interlane_primitives::{Commitment, Height, InputContent};
 
-use super::{ChainDriver, Halt, Progress};
+use super::{ChainDriver, ChainProgress, Halt};
 
 impl ChainDriver {
-    /// See [`Progress::get_oldest_unchecked`] for `is_replaying`.
+    /// See [`ChainProgress::get_oldest_unchecked`] for `is_replaying`.
     pub(super) async fn finalize_blocks(&self, is_replaying: bool) -> Result<Infallible, Halt> {
-        let find_hashed = |progress: &Progress| {
+        let find_hashed = |progress: &ChainProgress| {
             let oldest = progress.get_oldest_unchecked(is_replaying)?;
             let number = oldest.commitment.block_number;
             if number < progress.get_finalized_number() {
@@ -26,7 +26,7 @@ impl ChainDriver {
             if let Some(state) = state {
                 self.finalize_state(state, oldest.commitment, oldest.commit_height)?;
             }
-            self.chain.update_progress_if(Progress::pop_unchecked);
+            self.chain.update_progress_if(ChainProgress::pop_unchecked);
         }
     }
 

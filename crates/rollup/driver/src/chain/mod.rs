@@ -31,7 +31,7 @@ use tokio::sync::Notify;
 use tracing::error;
 
 pub(crate) use self::backfill::register_backfill_handlers;
-pub(crate) use self::progress::{BaseRecord, PendingBlock, Progress};
+pub(crate) use self::progress::{BaseRecord, ChainProgress, PendingBlock};
 pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
 pub(crate) use self::tracker::ChainTracker;
 pub(crate) use self::unpersisted::DueCheckpoint;

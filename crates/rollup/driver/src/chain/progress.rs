@@ -62,7 +62,7 @@ pub(crate) struct UncheckedCommitment {
     finalized_at: Instant,
 }
 
-pub(crate) struct Progress {
+pub(crate) struct ChainProgress {
     genesis_parameters: Parameters,
     /// Those in effect at the base head.
     parameters: Parameters,
@@ -90,7 +90,7 @@ pub(crate) struct Progress {
     halt_reason: Option<String>,
 }
 
-impl Progress {
+impl ChainProgress {
     pub fn new(parameters: Parameters) -> Self {
         Self {
             genesis_parameters: parameters,

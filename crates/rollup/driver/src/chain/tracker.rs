@@ -1,4 +1,4 @@
-//! Shares one chain's [`Progress`] between its services, and signals every change to those that wait for one.
+//! Shares one chain's [`ChainProgress`] between its services, and signals every change to those that wait for one.
 
 use std::sync::{Arc, OnceLock};
 
@@ -12,7 +12,7 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
-use super::{BaseRecord, FinalizedBlock, Progress};
+use super::{BaseRecord, ChainProgress, FinalizedBlock};
 use crate::NotReady;
 use crate::context::{NodeContext, wait_until};
 
@@ -22,7 +22,7 @@ pub(crate) struct ChainTracker {
     id: ChainId,
     index: ChainIndex,
     store: Arc<ChainStore>,
-    progress: RwLock<Progress>,
+    progress: RwLock<ChainProgress>,
     history: OnceLock<ChainHistory>,
     /// The history's import count, once [`Self::check_history_copy`] no longer waits for that import's backfill.
     copied_import_count: Mutex<Option<u64>>,
@@ -38,7 +38,7 @@ impl ChainTracker {
     pub fn new(node: Arc<NodeContext>, id: ChainId, index: ChainIndex, store: ChainStore) -> Self {
         let (sender, finalized_number) = watch::channel(0);
         Self {
-            progress: RwLock::new(Progress::new(node.parameters)),
+            progress: RwLock::new(ChainProgress::new(node.parameters)),
             node,
             id,
             index,
@@ -74,27 +74,27 @@ impl ChainTracker {
         self.node.runtime.run_job(class, &self.cpu_share, job)
     }
 
-    pub fn read_progress(&self) -> RwLockReadGuard<'_, Progress> {
+    pub fn read_progress(&self) -> RwLockReadGuard<'_, ChainProgress> {
         self.progress.read()
     }
 
     /// Changes the progress, and wakes the callers of [`Self::wait_until`] if `update` returns true.
-    pub fn update_progress_if(&self, update: impl FnOnce(&mut Progress) -> bool) {
+    pub fn update_progress_if(&self, update: impl FnOnce(&mut ChainProgress) -> bool) {
         if self.write_progress(update) {
             self.notify_progress();
         }
     }
 
     /// Changes the progress, and wakes the callers of [`Self::wait_until`].
-    pub fn update_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
+    pub fn update_progress<T>(&self, update: impl FnOnce(&mut ChainProgress) -> T) -> T {
         let result = self.write_progress(update);
         self.notify_progress();
         result
     }
 
     /// The only writer of `progress`, so that no change of the finalized block or of the commitment lacks its signal.
-    fn write_progress<T>(&self, update: impl FnOnce(&mut Progress) -> T) -> T {
-        let get_versions = |progress: &Progress| {
+    fn write_progress<T>(&self, update: impl FnOnce(&mut ChainProgress) -> T) -> T {
+        let get_versions = |progress: &ChainProgress| {
             let executed_number = progress.find_executed_record().map(|(_, state)| state.header().number);
             (progress.finalized().map(|block| block.state.header().number), (progress.reorg_count(), executed_number))
         };
@@ -120,11 +120,11 @@ impl ChainTracker {
     }
 
     /// Waits until `find` returns a value.
-    pub async fn wait_until<T>(&self, mut find: impl FnMut(&Progress) -> Option<T>) -> T {
+    pub async fn wait_until<T>(&self, mut find: impl FnMut(&ChainProgress) -> Option<T>) -> T {
         wait_until(&self.progress_changed, || find(&self.progress.read())).await
     }
 
-    /// Completes at the next change of [`Progress::find_executed_record`], or at the next reorg.
+    /// Completes at the next change of [`ChainProgress::find_executed_record`], or at the next reorg.
     pub fn wait_for_commitment(&self) -> Notified<'_> {
         self.commitment_changed.notified()
     }

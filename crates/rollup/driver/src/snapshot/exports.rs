@@ -9,7 +9,7 @@ use futures::future::BoxFuture;
 use interlane_primitives::{Bytes, NodeId, QueueId, QueueKind};
 use interlane_runtime::Instant;
 use interlane_snapshot::{Export, SnapshotProvider, serve_snapshots};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse, ManifestSelector, SnapshotProof};
 use tracing::{info, warn};
 
@@ -100,7 +100,7 @@ impl SnapshotService {
         is_selected: impl Fn(u64) -> bool,
         omits_resolved: bool,
     ) -> Result<Option<(Arc<Export>, FinalizedBlock)>, SnapshotError> {
-        let history = self.chain.get_history().map_err(Refusal::from)?.clone();
+        let history = self.chain.get_history().map_err(RequestError::from)?.clone();
         // The stored state has been checked once the chain has loaded it.
         self.chain.read_progress().finalized().ok_or(StorageError::NotStored)?;
         let block = self.chain.store().read_state()?;
@@ -123,17 +123,17 @@ impl SnapshotService {
         peer: NodeId,
         is_selected: impl Fn(u64) -> bool + Send + 'static,
         omits_resolved: bool,
-    ) -> Result<(Arc<Export>, FinalizedBlock), Refusal> {
+    ) -> Result<(Arc<Export>, FinalizedBlock), RequestError> {
         // At most one export waits for that lock, so that a flood of requests cannot starve the checkpoints.
         let _permit = self.export_permits.acquire_permit(&self.node.network, peer).await;
         let (_guard, service) = (self.node.checkpoints.write_lock.lock().await, self.clone());
         let exported =
             self.node.runtime.run_blocking(move || service.export_stored_block(is_selected, omits_resolved)).await?;
-        exported.ok_or_else(|| Refusal::NotFound(format!("chain {} has stored another block", self.chain.id())))
+        exported.ok_or_else(|| RequestError::NotFound(format!("chain {} has stored another block", self.chain.id())))
     }
 
     /// Returns the export of block `number`. That of an idle chain needs no capture.
-    async fn open_block(self: &Arc<Self>, peer: NodeId, number: u64) -> Result<ManifestResponse, Refusal> {
+    async fn open_block(self: &Arc<Self>, peer: NodeId, number: u64) -> Result<ManifestResponse, RequestError> {
         let pinned = self.exports.lock().renew_lease(peer, number, self.node.runtime.now());
         let export = match pinned {
             Some(export) => export,
@@ -148,7 +148,7 @@ impl SnapshotService {
     }
 
     /// Exports the last checkpoint, if it is above block `above_number`.
-    async fn open_newest(self: &Arc<Self>, peer: NodeId, above_number: u64) -> Result<ManifestResponse, Refusal> {
+    async fn open_newest(self: &Arc<Self>, peer: NodeId, above_number: u64) -> Result<ManifestResponse, RequestError> {
         let respond =
             |export: &Export, proof| ManifestResponse { manifest: export.manifest().manifest().encode(), proof };
         // All callers of a replica count as one peer, and must not end each other's downloads.
@@ -175,7 +175,7 @@ impl SnapshotService {
                 return Ok(respond(&export, proof));
             }
         }
-        Err(Refusal::Unavailable(format!("no validator proved the commitment to block {}", get_number(&export))))
+        Err(RequestError::Unavailable(format!("no validator proved the commitment to block {}", get_number(&export))))
     }
 }
 
@@ -188,11 +188,11 @@ pub(crate) fn serve_exports(node: &Arc<Node>) {
 
 impl Exporter {
     /// An export keeps files on disk, so only registered nodes get one. A replica serves anyone, as one peer.
-    fn identify_peer(&self, peer: NodeId) -> Result<NodeId, Refusal> {
+    fn identify_peer(&self, peer: NodeId) -> Result<NodeId, RequestError> {
         match &self.0.context {
             context if context.is_replica() => Ok(context.network.node_id()),
             context if context.base.get_head().registry.addresses.contains_key(&peer) => Ok(peer),
-            _ => Err(Refusal::Invalid(format!("node {peer} is not in the registry"))),
+            _ => Err(RequestError::Invalid(format!("node {peer} is not in the registry"))),
         }
     }
 }
@@ -206,7 +206,7 @@ impl SnapshotProvider for Exporter {
         &self,
         peer: NodeId,
         GetManifest { chain, selector }: GetManifest,
-    ) -> BoxFuture<'_, Result<ManifestResponse, Refusal>> {
+    ) -> BoxFuture<'_, Result<ManifestResponse, RequestError>> {
         let open_export = async move {
             let (peer, snapshots) =
                 (self.identify_peer(peer)?, self.0.require_chain(chain)?.services().snapshots.clone());
@@ -214,7 +214,7 @@ impl SnapshotProvider for Exporter {
                 ManifestSelector::NewestAbove(number) => snapshots.open_newest(peer, number).await,
                 ManifestSelector::Block(number) => snapshots.open_block(peer, number).await,
                 ManifestSelector::Hash(_) => {
-                    Err(Refusal::NotFound("only storage nodes have certified snapshots".into()))
+                    Err(RequestError::NotFound("only storage nodes have certified snapshots".into()))
                 }
             }
         };
@@ -230,7 +230,7 @@ impl SnapshotProvider for Exporter {
         let export =
             handle.services().snapshots.exports.lock().renew_lease(peer, block_number, self.0.context.runtime.now());
         export
-            .ok_or_else(|| Refusal::NotFound(format!("block {block_number} of chain {chain} is not exported")))?
+            .ok_or_else(|| RequestError::NotFound(format!("block {block_number} of chain {chain} is not exported")))?
             .read_part(part)
     }
 }

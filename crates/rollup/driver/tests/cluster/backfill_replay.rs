@@ -11,7 +11,7 @@ use interlane_execution::abi::IGateway;
 use interlane_network::Direction;
 use interlane_primitives::limits::MAX_PAYLOAD_BYTES;
 use interlane_primitives::{Address, GATEWAY_ADDRESS};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::GetBaseStatus;
 use interlane_wire::rollup::{GetOlderBlocks, GetOlderEntries};
 use interlane_wire::snapshot::GetSnapshotPart;
@@ -165,7 +165,7 @@ fn hide_older_snapshots(cluster: &Cluster, holders: &[&str], number: u64) {
     for host in VALIDATORS.into_iter().filter(|host| !holders.contains(host)) {
         cluster.networks[host].divert_calls(move |_, request: GetSnapshotPart| {
             let is_hidden = request.chain == SOURCE && request.block_number <= number;
-            is_hidden.then(|| std::future::ready(Err(Refusal::NotFound("the snapshot".into()))))
+            is_hidden.then(|| std::future::ready(Err(RequestError::NotFound("the snapshot".into()))))
         });
     }
 }

@@ -11,7 +11,7 @@ use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_network::Direction;
 use interlane_primitives::{FeeChange, FeeParameters, QueueId, QueueKind};
 use interlane_rollup::DropCause;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::rollup::{GetDeliveries, QueueRange};
 use interlane_wire::sequencer::SubmitTransactions;
 use interlane_wire::storage::GetBatches;
@@ -90,7 +90,10 @@ fn a_message_that_waited_longer_than_the_retention_stays_provable_after_its_deli
             cluster.sleep_ms(5_000).await;
             cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
             cluster.sleep_ms(5_000).await;
-            assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+            assert!(matches!(
+                cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await,
+                Err(RequestError::Pruned(_))
+            ));
         },
     );
 }
@@ -134,7 +137,7 @@ fn a_message_whose_return_is_waiting_stays_provable() {
         let mut returns = cluster.client.call(cluster.get_node_id(OPERATOR), &request, TIMEOUT).await.unwrap();
         source.submit_delivery(returns.remove(0).unwrap()).await.unwrap();
         cluster.sleep_ms(5_000).await;
-        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(RequestError::Pruned(_))));
     });
 }
 
@@ -241,7 +244,7 @@ fn a_call_that_the_only_batcher_refuses_is_not_repeated_once_its_transactions_ar
         let counter = call_count.clone();
         network.intercept_responses::<SubmitTransactions>(Direction::Incoming, move |_, _| {
             counter.fetch_add(1, Ordering::Relaxed);
-            Some(vec![(SOURCE, Refusal::Unavailable("overloaded".into()))])
+            Some(vec![(SOURCE, RequestError::Unavailable("overloaded".into()))])
         });
         // The gapped transaction keeps the pool's timers running.
         let [first, _, gapped] = [(); 3].map(|()| cluster.sign_payment(SOURCE, SOURCE));

@@ -19,7 +19,7 @@ use interlane_primitives::{
 use interlane_rollup::{ChainHandle, Config, RollupHandle};
 use interlane_runtime::simulation::{START_TIME_MS, Simulation};
 use interlane_settlement::testing::TestNetwork;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::PostFault;
 use interlane_wire::rollup::{GetDeliveries, GetHistoryStatus, QueueRange};
 use interlane_wire::storage::GetBatches;
@@ -240,7 +240,7 @@ impl Cluster {
         producer: ChainId,
         consumer: ChainId,
         start: u64,
-    ) -> Result<Arc<Delivery>, Refusal> {
+    ) -> Result<Arc<Delivery>, RequestError> {
         let queue = QueueId { producer, consumer, kind: QueueKind::Messages };
         let request = GetDeliveries { header: None, ranges: vec![QueueRange { queue, start, end: u64::MAX }] };
         self.client.call(self.get_node_id(host), &request, TIMEOUT).await.unwrap().remove(0)

@@ -9,7 +9,7 @@ use interlane_execution::abi::{GATEWAY_ADDRESS, IGateway};
 use interlane_execution::{Allocation, UnsignedTransaction};
 use interlane_primitives::{ApprovedChange, ChainId, ChainSpec, Hashable, RegistryChange, RegistryOperation};
 use interlane_runtime::simulation::LinkConfig;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::base::{ChainFilter, GetBaseStatus, PostChange};
 use interlane_wire::rollup::SubscribeChannels;
 
@@ -28,7 +28,7 @@ fn deposit_and_withdrawal_are_proved_and_delivered() {
         cluster.get_chain(VALIDATORS[2], LEDGER).submit_delivery(withdrawals).await.unwrap();
         cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 2).await;
         cluster.wait_for_balance(&VALIDATORS, LEDGER, 3).await;
-        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, LEDGER, 3).await, Err(Refusal::NotFound(_))));
+        assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, LEDGER, 3).await, Err(RequestError::NotFound(_))));
     });
 }
 
@@ -43,7 +43,10 @@ fn f30_unresolved_messages_survive_pruning_and_the_loss_of_every_rollup_node() {
             cluster.get_chain(OPERATOR, DESTINATION).submit_delivery(delivery).await.unwrap();
             cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 40).await;
             cluster.sleep_ms(25_000).await;
-            assert!(matches!(cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await, Err(Refusal::Pruned(_))));
+            assert!(matches!(
+                cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await,
+                Err(RequestError::Pruned(_))
+            ));
 
             ROLLUP_HOSTS.iter().for_each(|host| cluster.simulation.wipe_disk(host));
             for host in VERIFIERS {

@@ -93,7 +93,7 @@ impl ChainPool {
         let admit_transactions = async |transactions: Vec<Bytes>| {
             self.overload.record_admission(options.client, transactions.len(), self.context.runtime.now());
             let mut results = self.admit_transactions(transactions.clone(), options).await;
-            self.review_refusals(&transactions, &mut results);
+            self.resolve_overload_errors(&transactions, &mut results);
             results
         };
         let Some(known_results) = self.shed_transactions(transactions, options) else {

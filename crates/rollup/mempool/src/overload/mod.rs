@@ -196,7 +196,7 @@ impl ChainPool {
 
     /// Replaces each refusal for overload of a transaction that an earlier call has queued, and each unchecked refusal
     /// of one that may have executed.
-    pub(crate) fn review_refusals(&self, transactions: &[Bytes], results: &mut [AdmissionResult]) {
+    pub(crate) fn resolve_overload_errors(&self, transactions: &[Bytes], results: &mut [AdmissionResult]) {
         let is_refusal = |result: &AdmissionResult| matches!(result, Err(AdmissionError::Overloaded(_)));
         // A full queue refuses all transactions of a request.
         let is_unchecked =

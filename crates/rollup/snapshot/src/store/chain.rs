@@ -11,7 +11,7 @@ use interlane_merkle::KeyPrefix;
 use interlane_primitives::{Bytes, ChainId, Hash, Height, NetworkId, QueueId, SnapshotId, codec};
 use interlane_runtime::{Directory, Instant, Keyspace, decode_with_checksum, encode_with_checksum};
 use interlane_state_store::{Entry, compute_changes};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{SnapshotPart, SnapshotProof};
 use parking_lot::Mutex;
 use tracing::warn;
@@ -274,7 +274,7 @@ impl ChainSnapshots {
     pub fn read_part(&self, block_number: u64, part: &SnapshotPart, now: Instant) -> Result<Bytes, SnapshotError> {
         let find_snapshots = |number| match self.select_snapshots(|id| id.block_number == number) {
             snapshots if snapshots.is_empty() => {
-                Err(Refusal::NotFound(format!("no snapshot of block {number} is stored")))
+                Err(RequestError::NotFound(format!("no snapshot of block {number} is stored")))
             }
             snapshots => Ok(Vec::from_iter(snapshots.into_iter().map(|(snapshot, _)| snapshot))),
         };
@@ -298,7 +298,7 @@ impl ChainSnapshots {
             SnapshotPart::Queue { queue, index, is_known } => {
                 let chunks = snapshots.iter().filter_map(|snapshot| snapshot.find_queue_chunk(queue, index));
                 let (_, chunk) = (chunks.max_by_key(|(indexes, _)| indexes.start))
-                    .ok_or_else(|| Refusal::NotFound(format!("entry {index} of the {queue}")))?;
+                    .ok_or_else(|| RequestError::NotFound(format!("entry {index} of the {queue}")))?;
                 let content = if is_known { Bytes::new() } else { self.files.read_file(chunk.content)? };
                 Ok(codec::encode(&QueuePart { link: chunk.link.clone(), content }).into())
             }

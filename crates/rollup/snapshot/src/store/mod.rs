@@ -16,7 +16,7 @@ use futures::future::BoxFuture;
 use interlane_network::Network;
 use interlane_primitives::{Bytes, ChainId, Hash, Height, NodeId, SnapshotId};
 use interlane_runtime::{Directory, Scan};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse, ManifestSelector};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -202,9 +202,9 @@ impl SnapshotProvider for SnapshotStore {
         false
     }
 
-    fn get_manifest(&self, _: NodeId, request: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, Refusal>> {
+    fn get_manifest(&self, _: NodeId, request: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, RequestError>> {
         let message = format!("no stored snapshot of chain {} matches {:?}", request.chain, request.selector);
-        std::future::ready(self.find_manifest(request).ok_or(Refusal::NotFound(message))).boxed()
+        std::future::ready(self.find_manifest(request).ok_or(RequestError::NotFound(message))).boxed()
     }
 
     fn read_part(
@@ -214,7 +214,7 @@ impl SnapshotProvider for SnapshotStore {
     ) -> Result<Bytes, SnapshotError> {
         let snapshots = self
             .find_chain(chain)
-            .ok_or_else(|| Refusal::NotFound(format!("no snapshot of chain {chain} is stored")).into());
+            .ok_or_else(|| RequestError::NotFound(format!("no snapshot of chain {chain} is stored")).into());
         let result = snapshots.and_then(|snapshots| {
             let result = snapshots.read_part(block_number, part, self.network.runtime().now());
             if matches!(result, Err(SnapshotError::Io(_))) {

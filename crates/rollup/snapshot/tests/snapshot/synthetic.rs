@@ -17,7 +17,7 @@ use interlane_primitives::{
 use interlane_rollup_state::{ChainCheckpoint, ChainStore, FinalizedBlock, NodeStore};
 use interlane_snapshot::{Export, SnapshotError, SnapshotProvider, serve_snapshots};
 use interlane_state_store::Entry;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse, ManifestSelector};
 use parking_lot::Mutex;
 
@@ -38,8 +38,8 @@ impl CodeStore for NoCode {
 pub struct Exports(pub Mutex<BTreeMap<u64, Arc<Export>>>);
 
 impl Exports {
-    fn find_export(&self, number: u64) -> Result<Arc<Export>, Refusal> {
-        self.0.lock().get(&number).cloned().ok_or_else(|| Refusal::NotFound(format!("block {number}")))
+    fn find_export(&self, number: u64) -> Result<Arc<Export>, RequestError> {
+        self.0.lock().get(&number).cloned().ok_or_else(|| RequestError::NotFound(format!("block {number}")))
     }
 }
 
@@ -48,10 +48,10 @@ impl SnapshotProvider for Exports {
         true
     }
 
-    fn get_manifest(&self, _: NodeId, request: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, Refusal>> {
+    fn get_manifest(&self, _: NodeId, request: GetManifest) -> BoxFuture<'_, Result<ManifestResponse, RequestError>> {
         let export = match request.selector {
             ManifestSelector::Block(number) => self.find_export(number),
-            _ => Err(Refusal::NotFound("this node has no proofs".into())),
+            _ => Err(RequestError::NotFound("this node has no proofs".into())),
         };
         let respond =
             |export: Arc<Export>| ManifestResponse { manifest: export.manifest().manifest().encode(), proof: None };

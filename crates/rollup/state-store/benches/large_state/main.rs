@@ -104,7 +104,7 @@ fn load_state(options: &Options) -> Result<()> {
 
 /// The totals of a run at one time.
 #[derive(Clone, Copy)]
-struct Progress {
+struct BenchmarkProgress {
     time: Instant,
     usage: Usage,
     update_count: usize,
@@ -114,7 +114,7 @@ struct Progress {
     phases: [Duration; 4],
 }
 
-impl Progress {
+impl BenchmarkProgress {
     fn sample(&mut self, store: &StateStore) -> Result<Self> {
         let statistics = store.get_statistics();
         (self.time, self.usage) = (Instant::now(), Usage::read_current()?);
@@ -168,7 +168,7 @@ fn run_blocks(options: &'static Options, seed: u64) -> Result<()> {
 
     let (usage, phases) = (Usage::read_current()?, Default::default());
     let mut progress =
-        Progress { time: Instant::now(), usage, update_count: 0, read_count: 0, written_bytes: 0, phases };
+        BenchmarkProgress { time: Instant::now(), usage, update_count: 0, read_count: 0, written_bytes: 0, phases };
     let start = progress.sample(store)?;
     let (mut last_report, mut unfinalized, mut sample) =
         (start, VecDeque::from([(trie, first_number)]), HashMap::new());

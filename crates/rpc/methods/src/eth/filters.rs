@@ -262,7 +262,7 @@ impl Filters {
 
 impl Chain {
     /// Removes the idle filters, and notes whether one has missed a block. It can block on the disk.
-    pub fn review_filters(&self) {
+    pub fn expire_filters(&self) {
         let newest_number = self.get_handle().map_or(u64::MAX, |handle| *handle.subscribe_finalized().borrow());
         let find_earliest_number = || Some(self.get_handle().ok()?.get_history().ok()?.get_earliest_number());
         let numbers = find_earliest_number().unwrap_or(1)..=newest_number;
@@ -381,7 +381,7 @@ mod tests {
                 let (id, permit) = (U128::from(number), filters.quota.acquire_permit(&Arc::default()).unwrap());
                 filters.insert_filter(id, InstalledFilter::new(None, LogCursor::at_block(number), number, permit));
                 filters.installed.lock().get_mut(&id).unwrap().behind_since = Some(Instant::now() - 2 * MAX_POLL_DELAY);
-                chain.review_filters();
+                chain.expire_filters();
                 assert_eq!(filters.awaits_block(view.number() + 1), expected, "a filter at block {number}");
             }
         });

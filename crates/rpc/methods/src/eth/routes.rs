@@ -10,7 +10,7 @@ use interlane_execution::{CallRequest, IdentifiedMessage};
 use interlane_primitives::{ChainId, Message, ReturnReason};
 use interlane_rpc_types::{ErrorCode, Hop, HopKind, HopMessage, HopStatus, Route};
 use interlane_tracing::{Limits, RouteEntry, simulate_entry, simulate_transaction};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::rollup::{SimulateEntries, SimulatedEntry, SimulatedHop};
 
 use super::states::{SelectedState, find_past_state};
@@ -207,8 +207,8 @@ pub fn serve_simulations(node: &Arc<Node>) {
             Ok::<_, RpcError>(SimulatedHop { json: serde_json::to_string(&hop)?, sent_messages })
         });
         async move {
-            let answer = answer.await.map_err(|_| Refusal::Unavailable("the node is stopping".into()))?;
-            answer.map_err(|error| Refusal::Unavailable(error.to_string()))
+            let answer = answer.await.map_err(|_| RequestError::Unavailable("the node is stopping".into()))?;
+            answer.map_err(|error| RequestError::Unavailable(error.to_string()))
         }
     });
 }

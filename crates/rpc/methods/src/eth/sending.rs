@@ -28,10 +28,10 @@ const NONCE_GAP_TIMEOUT: Duration = Duration::from_secs(1);
 /// How soon a gap is seen closed by anything other than `eth_sendRawTransactionSync`.
 const NONCE_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// The search for an old transaction decodes its block, and transactions have no rate limit.
-const MAX_REVIEW_DURATION: Duration = Duration::from_secs(2);
+const MAX_RESOLUTION_DURATION: Duration = Duration::from_secs(2);
 
 /// On an overloaded chain, the other results of a batch wait at most this long for that search.
-const OVERLOADED_REVIEW_TIMEOUT: Duration = Duration::from_millis(250);
+const OVERLOADED_RESOLUTION_TIMEOUT: Duration = Duration::from_millis(250);
 
 type AdmissionResult = std::result::Result<Hash, AdmissionError>;
 
@@ -96,7 +96,7 @@ fn find_recent_acceptance(view: &View, hash: Hash) -> Option<Acceptance> {
 }
 
 /// Accepts the refused transaction if it has itself used its nonce.
-fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<PastState>>) -> Result<Acceptance> {
+fn resolve_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Option<PastState>>) -> Result<Acceptance> {
     let UsedNonce { hash, ref raw, ref refusal, .. } = *used;
     if let Some(acceptance) = find_recent_acceptance(view, hash) {
         return Ok(acceptance);
@@ -117,17 +117,17 @@ fn review_used_nonce(view: &View, used: &UsedNonce, oldest_state: &OnceCell<Opti
     Err(RpcError::describe_unconfirmed(hash, cause))
 }
 
-/// Returns the results of `review`, which starts no further search after [`MAX_REVIEW_DURATION`].
-fn review_until_timeout(
+/// Returns the results of `resolve`, which starts no further search after [`MAX_RESOLUTION_DURATION`].
+fn resolve_until_timeout(
     refusals: &[UsedNonce],
-    review: impl Fn(&UsedNonce) -> Result<Acceptance>,
+    resolve: impl Fn(&UsedNonce) -> Result<Acceptance>,
 ) -> Vec<Result<Acceptance>> {
-    let deadline = Instant::now() + MAX_REVIEW_DURATION;
-    let review_in_time = |(index, used): (usize, &UsedNonce)| match index == 0 || Instant::now() < deadline {
-        true => review(used),
+    let deadline = Instant::now() + MAX_RESOLUTION_DURATION;
+    let resolve_in_time = |(index, used): (usize, &UsedNonce)| match index == 0 || Instant::now() < deadline {
+        true => resolve(used),
         false => Err(describe_unchecked_nonce(used.hash, &"the batch has too many old transactions")),
     };
-    refusals.iter().enumerate().map(review_in_time).collect()
+    refusals.iter().enumerate().map(resolve_in_time).collect()
 }
 
 fn describe_unchecked_nonce(hash: Hash, cause: &dyn std::fmt::Display) -> RpcError {
@@ -189,7 +189,7 @@ impl Chain {
         if waits_for_ordering {
             Box::pin(handle.pool().wait_for_execution(&mut results)).await;
         }
-        let mut results = self.review_results(&handle, &transactions, results).await;
+        let mut results = self.resolve_used_nonces(&handle, &transactions, results).await;
         // Also the ordered ones, because a reorg can drop their batch.
         let hashes = Vec::from_iter(results.iter().flatten().map(|acceptance| acceptance.hash));
         let pooled = handle.pool().list_transactions(&hashes);
@@ -262,14 +262,14 @@ impl Chain {
     }
 
     /// Replaces each refusal of a transaction that this node has admitted or executed.
-    async fn review_results(
+    async fn resolve_used_nonces(
         &self,
         handle: &ChainHandle,
         transactions: &[Bytes],
         results: Vec<AdmissionResult>,
     ) -> Vec<Result<Acceptance>> {
         let mut used_nonces = Vec::new();
-        let review_result = |(index, (transaction, result)): (usize, (&Bytes, AdmissionResult))| {
+        let resolve_result = |(index, (transaction, result)): (usize, (&Bytes, AdmissionResult))| {
             let error = match result {
                 Ok(hash) => return Ok(hash.into()),
                 // The pool has been searched for an unchecked transaction already.
@@ -291,7 +291,7 @@ impl Chain {
             }
             Err(error.into())
         };
-        let mut results = Vec::from_iter(transactions.iter().zip(results).enumerate().map(review_result));
+        let mut results = Vec::from_iter(transactions.iter().zip(results).enumerate().map(resolve_result));
         // Most are retries that have just executed. On a saturated machine, a query thread would start after their timeout.
         if let Some(view) = used_nonces.first().and_then(|_| self.get_view().ok()) {
             let mut accept = |used: &UsedNonce| {
@@ -303,21 +303,21 @@ impl Chain {
             return results;
         }
         let refusals = used_nonces.clone();
-        let review_all = move |view: &View| {
+        let resolve_all = move |view: &View| {
             let oldest_state = OnceCell::new();
-            Ok(review_until_timeout(&refusals, |used| review_used_nonce(view, used, &oldest_state)))
+            Ok(resolve_until_timeout(&refusals, |used| resolve_used_nonce(view, used, &oldest_state)))
         };
-        let reviews = Box::pin(self.query(review_all));
-        let reviews = if transactions.len() > 1 && handle.pool().is_overloaded() {
+        let resolutions = Box::pin(self.query(resolve_all));
+        let resolutions = if transactions.len() > 1 && handle.pool().is_overloaded() {
             let describe_timeout =
                 |_| Err(RpcError::new(ErrorCode::Overloaded, "the node is too busy to search for it"));
-            timeout(OVERLOADED_REVIEW_TIMEOUT, reviews).await.unwrap_or_else(describe_timeout)
+            timeout(OVERLOADED_RESOLUTION_TIMEOUT, resolutions).await.unwrap_or_else(describe_timeout)
         } else {
-            reviews.await
+            resolutions.await
         };
         for (position, UsedNonce { index, hash, .. }) in used_nonces.into_iter().enumerate() {
-            results[index] = match &reviews {
-                Ok(reviews) => reviews[position].clone(),
+            results[index] = match &resolutions {
+                Ok(resolutions) => resolutions[position].clone(),
                 Err(error) => Err(describe_unchecked_nonce(hash, error)),
             };
         }
@@ -374,7 +374,7 @@ impl Chain {
             result = submit().await;
         }
         let acceptance =
-            self.review_results(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
+            self.resolve_used_nonces(handle, std::slice::from_ref(&transaction), vec![result]).await.remove(0)?;
         if let Some(pooled) = handle.get_pool_transaction(&acceptance.hash) {
             self.signing_window().record_send(pooled.sender, acceptance.hash);
             self.nonce_waiters().wake((pooled.sender, pooled.compute_next_nonce()), || ());
@@ -411,7 +411,7 @@ mod tests {
     fn old_transactions_after_two_seconds_of_searches_are_unconfirmed() {
         let refusal = AdmissionError::NonceTooLow { expected: 1, actual: 0 };
         let used = UsedNonce { index: 0, hash: Hash::ZERO, raw: Bytes::new(), refusal };
-        let results = review_until_timeout(&[used.clone(), used], |used| {
+        let results = resolve_until_timeout(&[used.clone(), used], |used| {
             std::thread::sleep(Duration::from_secs(2));
             Ok(used.hash.into())
         });

@@ -11,7 +11,7 @@ use futures::stream::FuturesUnordered;
 use interlane_primitives::{ChainId, ReturnReason, codec};
 use interlane_rollup::RemoteOutcomes;
 use interlane_rpc_types::{ErrorCode, InterlaneApiServer, MessageStatus, OutcomeProof, Status};
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 use interlane_wire::rollup::GetOutcomeProof;
 use parking_lot::Mutex;
 use tokio::time::{Instant, timeout};
@@ -174,7 +174,7 @@ pub fn serve_outcome_proofs(node: &Arc<Node>) {
         let proof = server.runtime.spawn(async move { chain?.get_outcome_proof(source, nonce).await.ok()? });
         async move {
             let describe_absence =
-                || Refusal::Unavailable(format!("no outcome of nonce {nonce} on chain {destination}"));
+                || RequestError::Unavailable(format!("no outcome of nonce {nonce} on chain {destination}"));
             Ok(codec::encode(&proof.await.ok().flatten().ok_or_else(describe_absence)?.0).into())
         }
     });

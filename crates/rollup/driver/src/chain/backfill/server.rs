@@ -7,7 +7,7 @@ use interlane_primitives::{Bytes, ChainId, NodeId, QueueId, codec};
 use interlane_wire::rollup::{
     BlockSummary, GetBlockSummaries, GetHistoryStatus, GetOlderBlocks, GetOlderEntries, HistoryStatus,
 };
-use interlane_wire::{Method, Refusal};
+use interlane_wire::{Method, RequestError};
 use tokio::sync::Semaphore;
 
 use crate::node::Node;
@@ -41,7 +41,7 @@ pub(crate) fn register_backfill_handlers(node: &Arc<Node>) {
 fn serve_reads<M: Method>(
     node: &Arc<Node>,
     get_chain: fn(&M) -> ChainId,
-    read: fn(&ChainHistory, M) -> Result<M::Response, Refusal>,
+    read: fn(&ChainHistory, M) -> Result<M::Response, RequestError>,
 ) {
     let (server, permits) = (node.clone(), Arc::new(Semaphore::new(MAX_READ_JOBS)));
     node.context.network.serve_calls(move |peer, request: M| {
@@ -55,9 +55,9 @@ fn serve_reads<M: Method>(
     });
 }
 
-fn get_history(node: &Arc<Node>, peer: NodeId, chain: ChainId) -> Result<ChainHistory, Refusal> {
+fn get_history(node: &Arc<Node>, peer: NodeId, chain: ChainId) -> Result<ChainHistory, RequestError> {
     if !node.context.base.get_head().registry.addresses.contains_key(&peer) {
-        return Err(Refusal::Invalid(format!("node {peer} is not in the registry")));
+        return Err(RequestError::Invalid(format!("node {peer} is not in the registry")));
     }
     let chain = node.require_chain(chain)?;
     // A node that has yet to import its snapshot has an empty history without a gap.
@@ -65,26 +65,26 @@ fn get_history(node: &Arc<Node>, peer: NodeId, chain: ChainId) -> Result<ChainHi
     Ok(chain.get_history()?.clone())
 }
 
-fn convert_error(error: HistoryError) -> Refusal {
-    Refusal::Unavailable(error.to_string())
+fn convert_error(error: HistoryError) -> RequestError {
+    RequestError::Unavailable(error.to_string())
 }
 
-fn check_reached(history: &ChainHistory, end: u64) -> Result<(), Refusal> {
+fn check_reached(history: &ChainHistory, end: u64) -> Result<(), RequestError> {
     if history.get_latest_number() + 1 < end {
         let chain = history.chain_id();
-        return Err(Refusal::Unavailable(format!("this node has not reached block {} of chain {chain}", end - 1)));
+        return Err(RequestError::Unavailable(format!("this node has not reached block {} of chain {chain}", end - 1)));
     }
     Ok(())
 }
 
-fn read_block_page(history: &ChainHistory, request: GetOlderBlocks) -> Result<Bytes, Refusal> {
+fn read_block_page(history: &ChainHistory, request: GetOlderBlocks) -> Result<Bytes, RequestError> {
     check_reached(history, request.end)?;
     let blocks = history.export_blocks(request.end, request.min_timestamp_ms, BLOCK_PAGE_BYTES);
     let page = codec::encode(&blocks.map_err(convert_error)?);
     Ok(Bytes::copy_from_slice(page.chunks(PART_BYTES).nth(request.part_index.into()).unwrap_or_default()))
 }
 
-fn read_summaries(history: &ChainHistory, request: GetBlockSummaries) -> Result<Vec<BlockSummary>, Refusal> {
+fn read_summaries(history: &ChainHistory, request: GetBlockSummaries) -> Result<Vec<BlockSummary>, RequestError> {
     check_count("blocks", request.count as usize, MAX_SUMMARY_COUNT)?;
     check_reached(history, request.end)?;
     let read_summary = |number| -> Result<_, HistoryError> {
@@ -101,13 +101,13 @@ fn read_summaries(history: &ChainHistory, request: GetBlockSummaries) -> Result<
 fn read_entry_page(
     history: &ChainHistory,
     GetOlderEntries { queue, end, release_count, min_timestamp_ms }: GetOlderEntries,
-) -> Result<Option<Bytes>, Refusal> {
+) -> Result<Option<Bytes>, RequestError> {
     if queue.is_release_log() {
-        return Err(Refusal::Invalid(format!("{queue} has no entries")));
+        return Err(RequestError::Invalid(format!("{queue} has no entries")));
     }
     let log = QueueId::for_release_log(queue.producer);
     if history.get_queue_indexes(queue).end < end || history.get_queue_indexes(log).end < release_count {
-        return Err(Refusal::Unavailable(format!("this node has not reached entry {end} of {queue}")));
+        return Err(RequestError::Unavailable(format!("this node has not reached entry {end} of {queue}")));
     }
     let expired_counts = history.read_expired_counts(min_timestamp_ms).map_err(convert_error)?;
     if expired_counts.get(&queue).is_some_and(|&count| end <= count) {

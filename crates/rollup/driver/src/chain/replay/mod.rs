@@ -15,7 +15,7 @@ use interlane_follower::{FeedError, FetchError};
 use interlane_network::NetworkError;
 use interlane_primitives::{Batch, Commitment, Hash, Height};
 use interlane_runtime::Task;
-use interlane_wire::Refusal;
+use interlane_wire::RequestError;
 
 pub(super) use self::reader::FeedPosition;
 use self::reader::{FeedEnd, SpanReader};
@@ -53,8 +53,9 @@ impl ReplayError {
     pub fn is_pruned(&self) -> bool {
         matches!(
             self,
-            Self::Fetch(FetchError::Network(NetworkError::Refused(Refusal::Pruned(_) | Refusal::NotFound(_))))
-                | Self::Feed(FeedError::Pruned { .. })
+            Self::Fetch(FetchError::Network(NetworkError::Refused(
+                RequestError::Pruned(_) | RequestError::NotFound(_)
+            ))) | Self::Feed(FeedError::Pruned { .. })
                 | Self::Batch(BatchError::Pruned(_))
                 | Self::MissingInput { .. }
         )

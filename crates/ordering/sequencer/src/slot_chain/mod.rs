@@ -48,7 +48,7 @@ impl KnownSlot {
     }
 }
 
-pub(crate) struct OrderBook {
+pub(crate) struct SlotChain {
     network_id: NetworkId,
     genesis_parameters: Parameters,
     /// Those in effect at the head of `view`.
@@ -75,7 +75,7 @@ pub(crate) struct OrderBook {
     waiting_chains: BTreeMap<ChainIndex, (u64, Height)>,
 }
 
-impl OrderBook {
+impl SlotChain {
     pub fn new(network_id: NetworkId, genesis_parameters: Parameters, view: Arc<BaseView>, now: Instant) -> Self {
         let parameters = genesis_parameters.get_effective(&view.head().header);
         let (certificates, known_slots, signer_bytes, chain, gaps) = Default::default();

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use interlane_primitives::limits::MAX_BATCH_USAGE;
 use interlane_primitives::{BatchInfo, ChainId, ChainIndex, Height, Usage};
 
-use super::OrderBook;
+use super::SlotChain;
 use crate::certificates::{BatchKey, Origin, PooledCertificate};
 use crate::fair_shares::{Flow, holds_deliveries};
 
 /// Batches with their certificates, in order of arrival.
 pub(crate) type Selection = BTreeMap<BatchKey, Arc<PooledCertificate>>;
 
-impl OrderBook {
+impl SlotChain {
     /// Ordering stops well before the base layer's limit, past which a slot with a batch would block its successors.
     fn is_finality_stalled(&self) -> bool {
         self.parameters.is_finality_stalled(self.head())

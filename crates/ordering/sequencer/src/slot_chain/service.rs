@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use interlane_primitives::{BatchInfo, ChainId, Usage};
 
-use super::OrderBook;
+use super::SlotChain;
 use crate::fair_shares::{Flow, VirtualTime, compute_batch_cost};
 
 /// The sums only grow. A slot that is applied again counts again, in both.
@@ -25,7 +25,7 @@ impl Service {
     }
 }
 
-impl OrderBook {
+impl SlotChain {
     /// Returns the work that has been ordered for `chain`, and for its `flow`.
     pub fn get_service(&self, chain: ChainId, flow: Flow) -> (VirtualTime, VirtualTime) {
         let Service { by_chain, by_flow } = &self.service;

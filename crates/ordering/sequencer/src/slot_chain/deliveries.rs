@@ -6,7 +6,7 @@ use interlane_channel::GasWindow;
 use interlane_follower::BaseView;
 use interlane_primitives::{BatchInfo, ChainId, Hash, Height, Item, QueueId};
 
-use super::OrderBook;
+use super::SlotChain;
 use crate::batcher::compute_retry_timeout_ms;
 use crate::fair_shares::holds_deliveries;
 
@@ -35,7 +35,7 @@ impl PendingDeliveries {
     }
 }
 
-impl OrderBook {
+impl SlotChain {
     /// Counts a newly cut batch of `items` against its chain's window.
     pub fn record_deliveries(&mut self, batch: &BatchInfo, items: &[Item]) {
         let get_gas = |item: &Item| match item {

@@ -21,7 +21,7 @@ use crate::session::{LIST_SEND_METHOD, Notifications, SEND_METHOD, SYNC_SEND_MET
 const SMALL_RESPONSE_BYTES: usize = 384;
 
 /// The text to send for one message, which counts as unsent, and the subscriptions that may notify after it.
-pub(crate) struct Answer {
+pub(crate) struct EncodedResponse {
     pub text: String,
     /// Sent once `text` is written to the socket.
     pub sent_signals: Vec<oneshot::Sender<()>>,
@@ -36,12 +36,12 @@ struct State {
     subscriptions: Vec<Notifications>,
 }
 
-pub(crate) struct AnswerBudget<'a> {
+pub(crate) struct ResponseBudget<'a> {
     session: &'a Session,
     state: Mutex<State>,
 }
 
-impl<'a> AnswerBudget<'a> {
+impl<'a> ResponseBudget<'a> {
     pub fn new(session: &'a Session) -> Self {
         let reservation = session.peer.memory.create_reservation();
         let remaining_bytes = session.chain.config().max_response_bytes as usize;
@@ -111,13 +111,13 @@ impl<'a> AnswerBudget<'a> {
         refusal
     }
 
-    pub fn finish_response(self, id: &str, response: &Response) -> Answer {
+    pub fn finish_response(self, id: &str, response: &Response) -> EncodedResponse {
         let mut text = String::with_capacity(id.len() + response.text.len());
         response.write_text(&mut text, id);
         self.finish_text(text)
     }
 
-    pub fn finish_batch(self, responses: Vec<(&str, &Response)>) -> Answer {
+    pub fn finish_batch(self, responses: Vec<(&str, &Response)>) -> EncodedResponse {
         let length: usize = responses.iter().map(|(id, response)| id.len() + response.text.len()).sum();
         let mut text = String::with_capacity(length + 1);
         for (id, response) in responses {
@@ -128,8 +128,8 @@ impl<'a> AnswerBudget<'a> {
         self.finish_text(text)
     }
 
-    fn finish_text(self, text: String) -> Answer {
+    fn finish_text(self, text: String) -> EncodedResponse {
         let sent_signals = Caller::get_current().queue_answer(text.len());
-        Answer { text, sent_signals, subscriptions: self.state.into_inner().subscriptions }
+        EncodedResponse { text, sent_signals, subscriptions: self.state.into_inner().subscriptions }
     }
 }
