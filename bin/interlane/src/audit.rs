@@ -115,6 +115,7 @@ async fn run_audit(args: &Args, runtime: &Runtime) -> anyhow::Result<()> {
             _ => AuditStart::Oldest,
         },
         state_memory_bytes: Some(args.state_memory_bytes.unwrap_or(*interlane_rollup::DEFAULT_STATE_MEMORY_BYTES)),
+        retries_forever: args.follow,
     };
     let audit = async {
         let auditor =

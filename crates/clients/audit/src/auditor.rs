@@ -50,6 +50,8 @@ pub struct AuditConfig {
     /// The memory for the chains' states. With it, the audit is kept in the runtime's data directory, and continues from
     /// what that holds. Without it, all states are in memory, and the audit starts at the genesis.
     pub state_memory_bytes: Option<usize>,
+    /// Whether a read from the archives or the network is repeated until it succeeds, also during [`Auditor::open`].
+    pub retries_forever: bool,
 }
 
 /// An audit that has found no violation up to its replayer's height. It can advance any number of times.
@@ -61,8 +63,6 @@ pub struct Auditor {
     source: HistorySource,
     replayer: Replayer,
     checkpoints: Option<Checkpoints>,
-    /// Whether a source that fails is asked again without end.
-    retries_forever: bool,
 }
 
 struct Checkpoints {
@@ -127,7 +127,6 @@ impl Auditor {
             config,
             archive,
             replayer,
-            retries_forever: false,
         })
     }
 
@@ -164,7 +163,7 @@ impl Auditor {
         let prepare = |page: Result<LogPage, AuditError>| {
             runtime.compute(move || Ok::<_, AuditError>(PreparedPage::new(network_id, page?)))
         };
-        let retries_forever = self.retries_forever;
+        let retries_forever = self.config.retries_forever;
         let fetch_page = async |source: &mut HistorySource| loop {
             match source.fetch_page(target_height).await {
                 Err(error) if retries_forever => tracing::warn!(%error, "cannot read the next blocks; retrying"),
@@ -208,7 +207,7 @@ impl Auditor {
         tracing::info!(height = self.replayer.height(), "following the network");
         record_position(&self.replayer.base.state.header);
         gauge!("interlane_audit_violated").set(0);
-        self.retries_forever = true;
+        self.config.retries_forever = true;
         loop {
             match self.fetch_finalized_height().await {
                 Ok(height) => match self.advance_to(height, observe).await {
@@ -257,10 +256,23 @@ async fn start_replayer(
     config: &AuditConfig,
     store: Arc<AuditStore>,
 ) -> Result<Replayer, AuditError> {
-    let (runtime, light_client) = (network.runtime(), client.light_client().clone());
-    match find_origin(network, client, archive, config).await? {
-        Some(origin) => load_origin(runtime, &light_client, store, origin).await,
-        None => runtime.run_blocking(move || Replayer::from_genesis(&light_client, StateSource::Stored(store))).await,
+    let runtime = network.runtime();
+    loop {
+        let (light_client, store) = (client.light_client().clone(), store.clone());
+        let result = match find_origin(network, client, archive, config).await {
+            Ok(Some(origin)) => load_origin(runtime, &light_client, store, origin).await,
+            Ok(None) => {
+                runtime.run_blocking(move || Replayer::from_genesis(&light_client, StateSource::Stored(store))).await
+            }
+            Err(error) => Err(error),
+        };
+        match result {
+            Err(error) if config.retries_forever && error.is_read_failure() => {
+                tracing::warn!(%error, "cannot read the audit's first state; retrying");
+            }
+            result => return result,
+        }
+        runtime.sleep(RETRY_DELAY).await;
     }
 }
 

@@ -76,6 +76,16 @@ pub enum AuditError {
     MissingBatch { digest: Hash },
 }
 
+impl AuditError {
+    /// Returns whether the archives or the network have failed to supply data, which they may supply later.
+    pub(crate) fn is_read_failure(&self) -> bool {
+        match self {
+            Self::Archive(error) => !matches!(error, ArchiveError::WrongNetwork { .. }),
+            error => matches!(error, Self::Source(_) | Self::AllSources { .. }),
+        }
+    }
+}
+
 impl From<StorageError> for AuditError {
     fn from(error: StorageError) -> Self {
         Self::Storage(error)

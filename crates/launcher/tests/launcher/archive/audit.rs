@@ -1,10 +1,11 @@
 //! Audits that resume, and that read an archive.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use interlane_audit::{AuditConfig, AuditError};
 
-use super::cluster::{Cluster, run_cluster};
+use super::cluster::{Cluster, TIMEOUT, run_cluster};
 use super::store::{StoreFault, get_segment_path};
 
 const AUDITOR: &str = "auditor";
@@ -62,6 +63,33 @@ fn an_audit_takes_from_the_network_what_the_archive_lacks() {
                 *cluster.store.fault.lock() = fault;
                 let auditor = cluster.open_auditor(host, create_config(&cluster)).await.unwrap();
                 let auditor = auditor.advance_to(cluster.get_finalized_height(), drop).await.unwrap();
+                assert_eq!(auditor.replayer().compute_report().unwrap().messages.executed, cluster.payment_count);
+            }
+        },
+    );
+}
+
+#[test]
+fn a_new_audit_that_retries_waits_until_its_archive_or_a_validator_responds() {
+    run_cluster(
+        |_, _| {},
+        async |mut cluster| {
+            cluster.start_archiver().await;
+            cluster.run_payments(2).await;
+            let (last_height, simulation) = (cluster.wait_for_export().await, &cluster.simulation);
+            for (host, archives) in [("first", vec![cluster.store.to_location()]), ("second", Vec::new())] {
+                *cluster.store.fault.lock() = Some(StoreFault::Outage);
+                simulation.set_isolated(host, true);
+                let config = AuditConfig { archives, ..create_config(&cluster) };
+                let result = cluster.open_auditor(host, config.clone()).await;
+                assert!(matches!(result, Err(AuditError::Archive(_) | AuditError::Source(_))));
+
+                let mut opening = pin!(cluster.open_auditor(host, AuditConfig { retries_forever: true, ..config }));
+                assert!(simulation.runtime().timeout(Duration::from_secs(60), &mut opening).await.is_err());
+                *cluster.store.fault.lock() = None;
+                simulation.set_isolated(host, host == "first");
+                let auditor = simulation.runtime().timeout(TIMEOUT, opening).await.unwrap().unwrap();
+                let auditor = auditor.advance_to(last_height, drop).await.unwrap();
                 assert_eq!(auditor.replayer().compute_report().unwrap().messages.executed, cluster.payment_count);
             }
         },
