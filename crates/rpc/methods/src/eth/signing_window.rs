@@ -268,6 +268,12 @@ impl SigningWindow {
     }
 }
 
+impl Drop for SigningWindow {
+    fn drop(&mut self) {
+        self.node_payment_count.fetch_sub(self.state.get_mut().reported_count, Ordering::Relaxed);
+    }
+}
+
 impl Chain {
     /// Waits until `sender` may start a payment, or for `max_hold`.
     pub(super) async fn wait_for_signing_window(&self, sender: Address, max_hold: Duration) {
@@ -317,6 +323,8 @@ mod tests {
     struct Outcome {
         /// The unfinished payments at the end of the stall.
         stalled_count: usize,
+        /// The most unfinished payments at any time.
+        max_count: usize,
         last_hold_ms: Option<u64>,
         finalized_count: usize,
         last_latency_ms: u64,
@@ -347,6 +355,7 @@ mod tests {
                 sent.push_back((time_ms, hash));
             }
             outcome.stalled_count = if stall_ms.contains(&time_ms) { sent.len() } else { outcome.stalled_count };
+            outcome.max_count = outcome.max_count.max(sent.len());
             outcome.last_hold_ms = if held.is_empty() { outcome.last_hold_ms } else { Some(time_ms) };
         }
         outcome
@@ -370,6 +379,15 @@ mod tests {
     }
 
     #[test]
+    fn after_a_stall_the_unfinished_payments_grow_only_with_the_rate_that_the_chain_finalizes() {
+        // The last chain finalizes the stall's 7,000 payments in each 300 ms.
+        for (payments_per_ms, max_count) in [(10, 7_100), (15, 10_650), (usize::MAX, 16_500)] {
+            let outcome = run_wallets(Scenario { stall_ms: 2_000..5_000, payments_per_ms, ..HEALTHY });
+            assert!((6_000..=max_count).contains(&outcome.max_count), "{payments_per_ms} a millisecond: {outcome:?}");
+        }
+    }
+
+    #[test]
     fn a_small_chain_holds_wallets_only_beside_many_payments_of_the_others() {
         for (other_count, expected) in [(0, 512), (400, 112), (10_000, 32)] {
             let window = SigningWindow::new(FINALITY_WAIT, Box::new(|_| true), Arc::new(other_count.into()));
@@ -381,6 +399,17 @@ mod tests {
             window.cancel_payment(Address::ZERO);
             assert_eq!((1..1_000).take_while(is_free).count(), 1);
         }
+    }
+
+    #[test]
+    fn a_removed_chain_leaves_no_payments_in_the_node_count() {
+        let (node_count, start) = (Arc::new(AtomicUsize::new(7)), Instant::now());
+        let window = SigningWindow::new(FINALITY_WAIT, Box::new(|_| true), node_count.clone());
+        window.add_wallet(Address::ZERO, start);
+        window.remove_expired(start + UPDATE_INTERVAL);
+        assert_eq!(node_count.load(Ordering::Relaxed), 8);
+        drop(window);
+        assert_eq!(node_count.load(Ordering::Relaxed), 7);
     }
 
     #[test]
