@@ -30,12 +30,16 @@ start_stage() {
   fi
 }
 
-# Waits for the started stages, and fails if one of them has failed. It repeats the end of such a stage's output.
 wait_for_stages() {
   for pid in "${stage_pids[@]}"; do
     wait "$pid" || ((++failed_stage_count))
   done
   stage_pids=()
+}
+
+# Waits for the started stages, and fails if any stage has failed. It repeats the end of such a stage's output.
+report_stages() {
+  wait_for_stages
   cat "$failure_summary"
   echo "== $failed_stage_count stages failed, after $SECONDS s"
   ((failed_stage_count == 0))

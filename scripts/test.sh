@@ -11,14 +11,17 @@ cargo_options=(--release --workspace --locked)
 run_stage tools scripts/install-tools.sh
 run_stage build cargo test "${cargo_options[@]}" --no-run
 
-# Tests on real processes mostly wait, but need idle cores. The others use virtual time, and get a lower priority.
+# These tests use virtual time, and saturate every core.
 process_tests='package(interlane) | package(interlane-bench)'
+start_stage "Rust tests in one process" cargo nextest run "${cargo_options[@]}" --filterset "not ($process_tests)"
+start_stage doctests cargo test "${cargo_options[@]}" --doc
+wait_for_stages
+
+# Tests on real processes mostly wait, but need idle cores and a disk that is not writing the build's files.
+sync --file-system target
 start_stage "Rust tests on real processes" cargo nextest run "${cargo_options[@]}" \
   --filterset "$process_tests" --test-threads $(((core_count + 3) / 4))
 start_stage "TypeScript tests" npm --prefix sdk/typescript test
 start_stage "promise check" npm --prefix sdk/typescript run check-promises -- --seed 1 --duration 40 \
   --settings test/promises/state-on-disk.toml --scenario={kill,wipe,restore,terminate}-one-per-role --scenario=kill-all
-start_stage "other Rust tests" nice -n 15 cargo nextest run "${cargo_options[@]}" \
-  --filterset "not ($process_tests)" --test-threads $((core_count < 16 ? core_count : core_count * 3 / 8))
-start_stage doctests nice -n 15 cargo test "${cargo_options[@]}" --doc
-wait_for_stages
+report_stages

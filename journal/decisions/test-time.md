@@ -59,3 +59,24 @@ Neither was a defect of the product. Each was reproduced before it was changed.
 | Payments after pruning | 2 of 9, on a busy machine | It fills a segment with one block of 34 MB of logs, and polled one operator for the nonce. An operator that is slower than the verifiers answers -32002 until it has executed the block, as documented | It repeats a request that gets -32002 |
 
 The output of a failed stage had scrolled away behind 1,100 lines of passes, so the script now repeats its end last.
+
+## Reliability over duration
+
+The test of payments after pruning then failed once more, on another machine, after passing a fresh clone here. That run's error was lost: the last 60 lines of the
+stage held only the errors of tests that are expected to fail. The reporter now omits those.
+
+| Attempt to reproduce it | Failures |
+|---|---|
+| At a load average of 190 on 16 cores | 1 of 14. A send with a deadline in 3 s executed after that deadline, and so reverted |
+| At a higher priority than the other work | 0 of 32 |
+| With pauses of 8 or 70 s between its steps | 0 of 5 |
+| While rollup nodes are paused at random, for up to 1.2 s, and with a longer deadline | 0 of 15 |
+
+So one cause is proven, but not that it was the cause of that run. The two tests with such a deadline now send again if it has passed. Reading showed two more assumptions, which
+are also gone: that a submission never gets -32005, and that every node has the newest message once one has.
+
+The concurrent stages had also traded the wrong thing. CI may take 90 minutes and took 11, while tests on real processes shared their cores with the simulations, and their disk with the
+writeback of the build. The tests in virtual time now run first, and those on real processes follow a `sync`.
+
+Restoring the signing window's test, so that it times every read again, exposed a race that it had always had: a window that is only just full has room again when a read without a payment expires.
+It now overfills the window before it expects a held call.

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { erc20Abi, numberToHex, parseAbi, parseEventLogs, zeroAddress, type Address, type Hash, type Hex } from "viem";
 import { generatePrivateKey, privateKeyToAddress } from "viem/accounts";
-import { interlaneBinary, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
+import { interlaneBinary, runProgram, sendWithShortDeadline, startDevnet, waitUntil } from "./support/devnet.js";
 import { createWallet, deployContract, waitForSuccess, type Wallet } from "./support/wallet.js";
 
 const { network, networkPath, signalRole } = await startDevnet();
@@ -106,11 +106,13 @@ test("a payment on A settles a purchase on B that calls C, and a second payment 
 test("a message that no relayer delivers before its deadline is refunded", async () => {
   const recipient = privateKeyToAddress(generatePrivateKey());
   const initialBalance = await getTokenBalance(rollupA, owner);
-  const deadlineMs = Date.now() + 3000;
   let id: Hash;
   signalRole("relayer", "SIGSTOP");
   try {
-    id = await sendMessage(rollupA, rollupB, { recipient, asset: token, amount: 99n, deadlineMs });
+    const { result, deadlineMs } = await sendWithShortDeadline((deadlineMs) =>
+      sendMessage(rollupA, rollupB, { recipient, asset: token, amount: 99n, deadlineMs }),
+    );
+    id = result;
     assert.equal(await getTokenBalance(rollupA, owner), initialBalance - 99n);
     // The destination judges by its own block timestamp, so make blocks there until that has passed the deadline.
     await sleep(deadlineMs - Date.now());

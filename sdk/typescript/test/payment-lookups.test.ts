@@ -10,7 +10,14 @@ import { encodeFunctionData, keccak256, parseTransaction, zeroAddress, zeroHash,
 import { generatePrivateKey, privateKeyToAccount, privateKeyToAddress } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, interlaneActions, type NetworkFile, type Payment } from "../src/index.js";
 import { launchBrowser } from "./support/browser.js";
-import { interlaneBinary, repositoryRoot, runProgram, startDevnet, waitUntil } from "./support/devnet.js";
+import {
+  interlaneBinary,
+  repositoryRoot,
+  runProgram,
+  sendWithShortDeadline,
+  startDevnet,
+  waitUntil,
+} from "./support/devnet.js";
 import { startExplorer } from "./support/explorer.js";
 import { createProxy, replaceEndpoints, startLyingEndpoint } from "./support/lying-endpoint.js";
 import { createRequest, getResult, postJson } from "./support/rpc.js";
@@ -20,6 +27,7 @@ import { createWallet } from "./support/wallet.js";
 const LARGE_LOG_CODE = "0x305f525f5b6020812090602001908152620b000081106004575fa0";
 /** A node prunes blocks in segments of 32 MiB, and a queue's entries in groups. */
 const [LARGE_LOG_COUNT, QUEUE_GROUP_SIZE] = [48, 32];
+const [NOT_READY, OVERLOADED] = [-32002, -32005];
 
 const settingsPath = join(repositoryRoot, "sdk/typescript/test/support/short-retention.toml");
 const { directory, network, networkPath, signalRole } = await startDevnet("--settings", settingsPath);
@@ -257,7 +265,9 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
     const hash = await wallet.sendMessage({ ...payment, ...fields });
     return (await wallet.interlane.waitForMessages({ chain: source.chainId, hash }))[0];
   };
-  const expired = await sendMessage({ deadlineMs: BigInt(Date.now() + 3000) });
+  const { result: expired } = await sendWithShortDeadline((deadlineMs) =>
+    sendMessage({ deadlineMs: BigInt(deadlineMs) }),
+  );
   const reverted = await sendMessage({ payload: "0x01", allowFailure: true });
   const executed = await sendMessage({});
   const lastBlock = await wallet.getBlockNumber();
@@ -267,7 +277,10 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
   const postWhenReady = (requests: object[]) =>
     waitUntil("readiness", async () => {
       const answers: any[] = await postJson(source.rpcUrls[0], requests);
-      return answers.every(({ error }) => error?.code !== -32002) ? answers : null;
+      const errors = answers.flatMap(({ error }) => error ?? []);
+      const permanentErrors = errors.filter(({ code }) => ![NOT_READY, OVERLOADED].includes(code));
+      assert.deepEqual(permanentErrors, []);
+      return errors.length === 0 ? answers : null;
     });
   const fetchNonce = async () =>
     Number((await postWhenReady([createRequest("eth_getTransactionCount", [filler.address, "latest"])]))[0].result);
@@ -297,6 +310,11 @@ test("after pruning, undelivered payments are listed as the oldest, and failed o
   await waitForPruning("interlane_getMessageStatus", executed.id);
 
   const expectedIds = [await sendMessage({}), executed, reverted, expired].map(({ id }) => id);
+  // The explorer and the command line may ask any node.
+  for (const url of source.rpcUrls) {
+    const request = createRequest("interlane_getMessageStatus", [expectedIds[0]]);
+    await waitUntil("the newest message", async () => (await postJson(url, request)).result?.status === "sent");
+  }
   const url = await searchExplorer(context, wallet.account.address);
   await waitForText("#result tr", expired.id.slice(0, 10));
   const shownIds = await page

@@ -22,22 +22,32 @@ test("a stall holds a wallet's fill, and gives out the pending nonce within the 
     gas: 21_000n,
     maxFeePerGas: 1_000n,
   };
-  const readNonce = () => call("eth_getTransactionCount", network.accounts[2].address, "pending");
-  context.after(() => signalRole("sequencer", "SIGCONT"));
-  signalRole("sequencer", "SIGSTOP");
   let [holdMs, sentCount] = [0, 0];
-  const startPayment = async (nonce: number) => {
-    const raw = await account.signTransaction({ ...fields, nonce });
-    await call("eth_getTransactionCount", account.address, "pending");
+  const readNonce = async (address = network.accounts[2].address) => {
+    const start = performance.now();
+    const nonce = await call("eth_getTransactionCount", address, "pending");
+    holdMs = Math.max(holdMs, performance.now() - start);
+    return nonce;
+  };
+  const signPayment = () => account.signTransaction({ ...fields, nonce: sentCount++ });
+  const startPayment = async (raw: string) => {
+    await readNonce(account.address);
     await call("eth_sendRawTransaction", raw);
   };
+  const startPayments = async () => {
+    const transactions = await Promise.all(Array.from({ length: WINDOW / 4 }, signPayment));
+    await Promise.all(transactions.map(startPayment));
+  };
+  context.after(() => signalRole("sequencer", "SIGCONT"));
+  signalRole("sequencer", "SIGSTOP");
   while (holdMs < 2_000) {
     assert(sentCount < 8 * WINDOW, "no request was held");
-    await Promise.all(Array.from({ length: WINDOW / 4 }, () => startPayment(sentCount++)));
-    const start = performance.now();
+    await startPayments();
     assert.equal(await readNonce(), "0x0");
-    holdMs = performance.now() - start;
   }
+  assert(sentCount >= WINDOW, `a request was held after only ${sentCount} payments`);
+  // The reads without a payment expire, which makes room in a window that is only just full.
+  await startPayments();
   assert(holdMs < CLIENT_TIMEOUT_MS, `the nonce was held for ${holdMs} ms`);
 
   const fill = call("eth_fillTransaction", {

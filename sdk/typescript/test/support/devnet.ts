@@ -40,6 +40,18 @@ export async function waitUntil<T>(subject: string, read: () => T | Promise<T>):
   assert.fail(`timed out waiting for ${subject}`);
 }
 
+/** Calls `send` with a deadline in 3 s, and again if it fails after that deadline, which makes a send revert. */
+export function sendWithShortDeadline<T>(send: (deadlineMs: number) => Promise<T>) {
+  return waitUntil("a send before its deadline", async () => {
+    const deadlineMs = Date.now() + 3000;
+    try {
+      return { result: await send(deadlineMs), deadlineMs };
+    } catch (error) {
+      if (Date.now() < deadlineMs) throw error;
+    }
+  });
+}
+
 function bindPort(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
     const server = createServer().on("error", () => resolve(undefined));
