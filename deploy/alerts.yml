@@ -1,5 +1,5 @@
 # Example Prometheus alert rules for 50 ms blocks. Lengthen the durations if finality takes longer.
-# docs/operations.md says what to do about each event.
+# docs/operating/recovery.md says what to do about each event.
 groups:
   - name: interlane-safety
     rules:

@@ -19,6 +19,6 @@ and replaces a finalized block. A signed restart certificate would record who de
 An enumeration of signers and lost journals agrees. With four validators, a certificate of any 2f+1 keys dropped a block that a correct validator still held in 6 of 55 cases, with no liar; with seven, in 180 of 2,871.
 Requiring f+1 intact journals removed those cases, but "intact" is what the missing mark would have shown.
 
-**Avoiding it.** `docs/operations.md` now says to copy the whole key directory of a stopped validator with its data. The log then resumes without a forced rejoin.
+**Avoiding it.** `docs/operating/recovery.md` now says to copy the whole key directory of a stopped validator with its data. The log then resumes without a forced rejoin.
 
 **Test.** `replicas_with_current_journals_and_no_vote_marks_resume_when_forced` is expected to fail.

@@ -20,7 +20,7 @@ A second script ran each flood for 20 s at a tenth of the default target and a m
 | Chains of hops, 2,000 messages | 282, 295 | 566, 573 | 1,179; 1,202 | 0.6 billion |
 | `GAS` and `POP` | 462, 762 | 677, 920 | 3,462; 1,000 | 12.4 billion |
 
-Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/fees.md`. Chains of hops are still open.
+Every transfer and payment executed. The brief allows a delay or a refusal and promises no price, so these facts are in `docs/reference/fees.md`. Chains of hops are still open.
 
 | Item | Verdict |
 |---|---|
@@ -30,7 +30,7 @@ Every transfer and payment executed. The brief allows a delay or a refusal and p
 | A window for each batcher | A matter of speed, and not measured. A window only delays, the wait grows by at most one for each of the rollup's batchers, and the cap on uncommitted input bounds it |
 | A corrupt destination's price can take a sender's whole gas limit | Follows from the design, see below |
 
-**Chains of hops.** `docs/fees.md` used to say that nobody can raise a price without paying it. But a forwarded fee counts on the chain that forwards it and again on the next.
+**Chains of hops.** `docs/reference/fees.md` used to say that nobody can raise a price without paying it. But a forwarded fee counts on the chain that forwards it and again on the next.
 Two tests are expected to fail:
 
 | Test | Gas paid | Gas counted |
@@ -38,7 +38,7 @@ Two tests are expected to fail:
 | `a_chain_of_hops_raises_prices_only_by_the_gas_that_it_has_paid` | 2,075,412 | 2,035,015 and 521,000, on two chains |
 | `hops_that_return_to_a_chain_raise_its_price_only_by_the_gas_that_they_have_paid` | 2,091,172 | 2,264,823, on one chain |
 
-So "raises another chain's price only by what it pays" in `docs/promises.md` holds for each message, and for each single chain that a route visits once, which the first test asserts.
+So "raises another chain's price only by what it pays" in `docs/reference/promises.md` holds for each message, and for each single chain that a route visits once, which the first test asserts.
 It does **not** hold for a chain that the route visits again, nor if a corrupt rollup's call forwards its fee back to that rollup ([SEC-48](SEC-48-reward-of-forwarded-fee.md)).
 
 One price cannot meet both goals. A call takes its whole gas from its channel's bucket and its destination's window, and that chain may keep 1/64 of the fee or less.

@@ -18,7 +18,7 @@ source. The index of the log's archive has no constant: its version is the name 
 | Validators refuse all that `genesis` would | The checks of a registry. Members and the minimum of 100 belong to `genesis` |
 | Exit 0 means executed, apart from `--no-wait` | The sentence names the option |
 | One lying endpoint changes nothing, yet some answers rest on one | See KNOWN-2 and KNOWN-16 |
-| When a pool refuses; which entries of an oversized batch fail | The changelog follows `docs/rpc.md`, which matched the code |
+| When a pool refuses; which entries of an oversized batch fail | The changelog follows `docs/reference/rpc.md`, which matched the code |
 | The example topology can be neither audited nor governed | Its validators keep everything. For governors, see KNOWN-4 |
 | The quick start needs only Rust | It names the README's prerequisites |
 

@@ -18,4 +18,4 @@ in `rpc-idle-chain.test.ts`.
 
 **Still open** for a fork that the script selects itself, and with `--create2-deployer`, where that request is absent. "that deadline also holds on a rollup that the script
 selects itself" is expected to fail, and passes with a deadline of 1,000 s. What remains to tell forge from a wallet is its `User-Agent` header. That was not built: `cast` sends the same one,
-and forge reads `latest` again in the middle of a script. `docs/contracts.md` says to use `vm.unixTime()` there.
+and forge reads `latest` again in the middle of a script. `docs/building/contracts.md` says to use `vm.unixTime()` there.

@@ -12,7 +12,7 @@ node was right. The same cause kept a wait for two confirmations from ending (KN
 | **An empty block when a client shows that it waits** | Built |
 
 **Fix.** A node submits a *filler*: one fixed transaction whose nonce no account can reach, so that the block skips it. Batchers and validators take it like any
-other, so no rule or message changes, and it works on the ledger and through replicas. `docs/rpc.md` lists the three signs of a waiting client. A filter asks
+other, so no rule or message changes, and it works on the ledger and through replicas. `docs/reference/rpc.md` lists the three signs of a waiting client. A filter asks
 only for a missed block that has receipts, and a receipt for at most 64 confirmations, so an empty block never causes the next one without end. At first a missed empty
 block counted too; a model tester found that a client which polls every 12 s then kept the chain busy for good. A client that only polls the
 block number causes none.

@@ -6,6 +6,6 @@
 
 **Cause.** The pool frees the nonce of a call whose forced item is not ordered within the gap timeout. It gives the reason `expired`, whose text named only a nonce gap.
 
-**Fix.** The text names both causes, as `docs/rpc.md` does. That a halt counts toward the timeout is WRONG-33.
+**Fix.** The text names both causes, as `docs/reference/rpc.md` does. That a halt counts toward the timeout is WRONG-33.
 
 **Tests.** `the_status_of_an_expired_transaction_names_both_causes`, seen to fail with the old text. `forced_call_that_validators_do_not_order_frees_its_nonce` covers the drop and its reason.

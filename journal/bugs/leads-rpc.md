@@ -10,7 +10,7 @@ Settled by a model developer.
 | KNOWN-6: the -32002 status of a message had no test, because it is a race | `a_message_whose_hosted_destination_is_not_ready_has_no_status` withholds the destination's batch in simulation. It was seen to fail without that fix |
 | Equal payments through both sending methods | PAY-36 |
 | A filter whose next block is pruned makes empty blocks | WRONG-37 |
-| `eth_getCode` of a block from before rules version 3 shows a token's emulation | True, and by design. No node runs that code, so no balance, call or receipt depends on it. forge names the newest block by its number, and its transactions run under the current rules; on an idle chain that block can precede the activation. Any other old state ends after 10 s. `docs/rpc.md` now says so |
+| `eth_getCode` of a block from before rules version 3 shows a token's emulation | True, and by design. No node runs that code, so no balance, call or receipt depends on it. forge names the newest block by its number, and its transactions run under the current rules; on an idle chain that block can precede the activation. Any other old state ends after 10 s. `docs/reference/rpc.md` now says so |
 | The cost of `get_emulated_storage` | A matter of speed, and fixed: `search-rpc-limits.md` |
 | A batch that is acknowledged as ordered is not stored | PAY-42 |
 | The index of ids may fill without a snapshot | The fix of WRONG-42 does not depend on a snapshot. Not run separately |

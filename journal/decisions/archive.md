@@ -3,7 +3,7 @@
 ## Problem
 
 A network that keeps everything fills a storage node's disk in days at the reference load. A network that prunes could no longer be
-audited from its genesis, and could not prove an old payment's outcome. [The guide](../../docs/archive.md) describes what was built.
+audited from its genesis, and could not prove an old payment's outcome. [The guide](../../docs/operating/archive.md) describes what was built.
 
 ## Decisions
 

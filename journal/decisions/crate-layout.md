@@ -7,7 +7,7 @@ The state, the pool, snapshots and consensus were about to be rewritten side by 
 
 ## Decision
 
-One commit, 50eea37, moves the files and changes nothing else. `docs/architecture.md` has the layout. Journal entries from before it use the old paths.
+One commit, 50eea37, moves the files and changes nothing else. `docs/internals/architecture.md` has the layout. Journal entries from before it use the old paths.
 
 | Old | New |
 |---|---|

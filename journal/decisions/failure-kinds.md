@@ -1,6 +1,6 @@
 # Parts of the failure catalogue that have no test of their own
 
-Each kind F01 to F32 has regression tests, listed in [docs/promises.md](../../docs/promises.md). A second reading of those tests
+Each kind F01 to F32 has regression tests, listed in [docs/reference/promises.md](../../docs/reference/promises.md). A second reading of those tests
 against the catalogue's scenarios found seven parts that no `fNN` test exercises.
 
 | Kind | Part | Why it cannot occur, or what covers it |

@@ -12,7 +12,7 @@ choice, so any faster operation must give governors no way to move funds.
 scheduled sets; otherwise a pending replacement of another verifier would bring it back a week later. The cost is
 liveness: 2 of 3 becomes 2 of 2 until `add-verifier` takes effect. Governors and one colluding verifier can use that to
 stop withdrawals during the notice of a replacement. Cancelling scheduled sets at a revocation would not prevent it,
-because they could schedule afterwards, so `docs/promises.md` states it.
+because they could schedule afterwards, so `docs/reference/promises.md` states it.
 
 **The operation names one rollup**, and the command expands it. One operation for all rollups would fail as a whole if
 one of them had no spare key.

@@ -5,7 +5,7 @@
 The audit, the benchmark's invariants and the simulation judge the finalized log with the product's own execution code.
 They cannot see a mistake that this code shares, and they say little about what an endpoint tells a wallet after a
 fault. This check was written by a model instance that wrote none of the product, from the promises, `docs/` and the JSON
-types. It is in `sdk/typescript/test/promises/`, and `docs/promises.md` has the command.
+types. It is in `sdk/typescript/test/promises/`, and `docs/reference/promises.md` has the command.
 
 ## What is promised
 

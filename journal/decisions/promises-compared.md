@@ -8,7 +8,7 @@ The table has each promise that is now weaker or replaced. The others are unchan
 |---|---|---|
 | CORE-2: any later finalized header within `proof_window` proves a message | Unchanged in blocks. Validators admit a forced delivery only under a header in the newest three quarters, which also narrows RPC-22 | SEC-46 |
 | CORE-13: a forward step reaches block time only after 20 s | Unchanged for a step. After a start, the offset minus 5 s is enough if that is shorter | WRONG-10. Not weaker: P4 had no bound at a start |
-| CORE-8, and `docs/fees.md`: nobody raises a price without paying it | Only a fee raises a price, and a forwarded fee counts again on the next chain. `docs/promises.md` keeps the property, and names the known issue's two cases | **None.** KNOWN-10 and SEC-48 are open; their fix caused STUCK-75 and was undone |
+| CORE-8, and `docs/reference/fees.md`: nobody raises a price without paying it | Only a fee raises a price, and a forwarded fee counts again on the next chain. `docs/reference/promises.md` keeps the property, and names the known issue's two cases | **None.** KNOWN-10 and SEC-48 are open; their fix caused STUCK-75 and was undone |
 | CORE-29: `ERC20Crosschain` works unmodified | Without a callback, a contract's send reverts if it has a deadline or transfers to address zero | LOSS-13 |
 | RPC-2: unmodified Foundry works | A script needs `--skip-simulation` at raised prices or gas costs, and an emulated send returns the id 0 | STUCK-16 and STUCK-48: limits of the emulations that made scripts work |
 | RPC-2, likewise | A salted creation needs rules version 3. A deadline needs `vm.unixTime()` if the script selects a fork or another deployer | **None.** That part of STUCK-56 is open |

@@ -17,11 +17,11 @@ One machine could not answer these.
 
 ## Method
 
-The virtual machines' speeds differ, and their network is tunnelled. 24 servers and 6 clients had 8 AMD EPYC cores with IFMA and 32 GiB each, at least 2 ms apart. The layouts follow `docs/scale.md`, and
+The virtual machines' speeds differ, and their network is tunnelled. 24 servers and 6 clients had 8 AMD EPYC cores with IFMA and 32 GiB each, at least 2 ms apart. The layouts follow `docs/reference/scale.md`, and
 the seeds are new. Runs used `--skip-audit`, except the two marked as audited. Scripts sampled `/proc` every second and the nodes' metrics every two.
 
 **The hypervisor withheld 0.8 to 1.7 cores of the mean server, and 2.3 to 4.9 of the worst** ("steal"). The worst machine changed within minutes.
-`docs/scale.md` had at most 2 cores of steal, so these runs can neither confirm nor refute its p99 of about 800 ms. They show what a machine that is short of CPU ("starved") does to the system.
+`docs/reference/scale.md` had at most 2 cores of steal, so these runs can neither confirm nor refute its p99 of about 800 ms. They show what a machine that is short of CPU ("starved") does to the system.
 Identical work took 9.6 to 15.2 s on different servers. We replaced seven machines after high steal, without a gain.
 
 ## 300,000 tx/s
@@ -125,7 +125,7 @@ We therefore did not run 60,000. One exploratory ramp, beside an audit, is left 
 
 ## Three regions
 
-120,000 tx/s ran for 40 s, with round trips of 80, 100 and 140 ms. Clients had no added delay, and resent after 8 s. Following `docs/configuration.md`, we set
+120,000 tx/s ran for 40 s, with round trips of 80, 100 and 140 ms. Clients had no added delay, and resent after 8 s. Following `docs/reference/configuration.md`, we set
 `timeout_margin_ms` to 300, `silence_timeout_ms` to 500 and `censorship_timeout_ms` to 1,000. Two validators lost 2.4 to 4.9 cores. Every operation was served.
 
 | Block time (ms) | Achieved interval | Consensus | p50 | p99 |

@@ -49,7 +49,7 @@ export interface Payout {
 }
 
 export interface PayoutResult {
-  /** `docs/cli.md` describes each. Only `paid` is a proved payment. */
+  /** `docs/reference/cli.md` describes each. Only `paid` is a proved payment. */
   status: "paid" | "sent" | "returned" | "used" | "conflict" | "expired" | "refused";
   /** Whether another run has sent it. */
   isEarlier: boolean;

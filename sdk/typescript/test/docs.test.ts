@@ -58,12 +58,12 @@ async function createShell(context: TestContext) {
 }
 
 test("the quick start", async (context) => {
-  assert.match(await (await createShell(context)).runPage("quick-start.md"), /2 sent, 2 executed/);
+  assert.match(await (await createShell(context)).runPage("start.md"), /2 sent, 2 executed/);
 });
 
 test("the examples of an issuer and of statements", async (context) => {
   const { runCommand } = await createShell(context);
-  const commands = listCommands(readPage("assets.md"));
+  const commands = listCommands(readPage("building/assets.md"));
   for (const command of commands) {
     // A step that reads the previous one's result can reach an endpoint that lags, and then fails without an effect.
     if (/issuer (mint|submit)|deposit/.test(command))
@@ -75,11 +75,11 @@ test("the examples of an issuer and of statements", async (context) => {
 
 test("the references of the command line, the RPC and the explorer", async (context) => {
   const { cwd, basePort, startCommand, runPage } = await createShell(context);
-  assert.match(await runPage("cli.md"), /Channel rollup-0 -> rollup-1/);
-  assert.equal(JSON.parse(await runPage("rpc.md")).result.isReady, true);
+  assert.match(await runPage("reference/cli.md"), /Channel rollup-0 -> rollup-1/);
+  assert.equal(JSON.parse(await runPage("reference/rpc.md")).result.isReady, true);
 
   cpSync(join(cwd, "devnet/network.json"), join(cwd, "network.json"));
-  const [command] = listCommands(readPage("explorer.md"));
+  const [command] = listCommands(readPage("reference/explorer.md"));
   const explorerUrl = `http://127.0.0.1:${basePort + 499}`;
   startCommand(command.replace("8400", new URL(explorerUrl).port));
   await waitForUrl(explorerUrl);
@@ -88,7 +88,7 @@ test("the references of the command line, the RPC and the explorer", async (cont
   assert.equal(result.messages[0].status, "executed");
 
   const rows = ["Ethereum methods", "Interlane methods"].flatMap((title) =>
-    findSection(readPage("rpc.md"), title).split("### Differences")[0].match(/^\|.*/gm),
+    findSection(readPage("reference/rpc.md"), title).split("### Differences")[0].match(/^\|.*/gm),
   );
   // `sync_timeout_ms` is a setting.
   const methods = [...rows.join().matchAll(/`(?!sync_timeout_ms)([a-z3]+_\w+)(?:\{(\w+),(\w+)\}(\w*))?`/g)].flatMap(
@@ -106,8 +106,8 @@ test("the references of the command line, the RPC and the explorer", async (cont
 
 test("the operator's manual deploys the example topology and adds an asset", async (context) => {
   const { cwd, basePort, startCommand, runCommand } = await createShell(context);
-  const [hosts, manual] = [["alpha", "beta", "gamma", "delta"], readPage("operations.md")];
-  const [createGovernor, ...commands] = listCommands(findSection(manual, "Deployment"));
+  const hosts = ["alpha", "beta", "gamma", "delta"];
+  const [createGovernor, ...commands] = listCommands(readPage("operating/deployment.md"));
   const governor = await runCommand(createGovernor);
   const ports: number[] = [];
   cpSync(join(repositoryRoot, "deploy"), cwd, { recursive: true });
@@ -128,14 +128,16 @@ test("the operator's manual deploys the example topology and adds an asset", asy
   }
   await Promise.all(ports.map((port) => waitForUrl(`http://127.0.0.1:${port + 2}/ready`)));
   cpSync(join(cwd, "interlane/network.json"), join(cwd, "network.json"));
-  const changes = listCommands(findSection(manual, "Changes"));
+  const changes = listCommands(readPage("operating/changes.md").split("\n## ")[0]);
   for (const command of changes) await runCommand(command.replace("ADDRESS", `0x${"22".repeat(20)}`));
   await waitUntil("the new asset", async () => /3 assets/.test(await runCommand(changes.at(-1)!)));
 });
 
 test("the programs know every option in every page", async (context) => {
   const { runCommand } = await createShell(context);
-  const pages = readdirSync(join(repositoryRoot, "docs")).filter((name) => name.endsWith(".md"));
+  const pages = readdirSync(join(repositoryRoot, "docs"), { recursive: true, encoding: "utf8" }).filter((name) =>
+    name.endsWith(".md"),
+  );
   const commands = pages
     .flatMap((name) => listCommands(readPage(name)))
     .map((line) => line.replace("target/release/", ""));

@@ -1,4 +1,4 @@
-/** The forms of `eth_call` and `eth_estimateGas`, as `docs/rpc.md` states them. */
+/** The forms of `eth_call` and `eth_estimateGas`, as `docs/reference/rpc.md` states them. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

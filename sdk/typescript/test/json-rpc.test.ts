@@ -1,4 +1,4 @@
-/** Replies, error codes, filters and subscriptions, as `docs/rpc.md` states them. */
+/** Replies, error codes, filters and subscriptions, as `docs/reference/rpc.md` states them. */
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

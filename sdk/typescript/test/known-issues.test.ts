@@ -1,4 +1,4 @@
-/** Right behavior that the programs still lack. Each test is expected to fail, and names its entry of the README's known issues. */
+/** Right behavior that the programs still lack. Each test is expected to fail, and names its known issue. */
 
 import assert from "node:assert/strict";
 import { test } from "node:test";

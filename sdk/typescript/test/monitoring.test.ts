@@ -27,8 +27,11 @@ test("every node reports readiness and metrics, and writes JSON logs", async () 
 test("the alert rules and the manual name only metrics that the code records", () => {
   const paths = readdirSync(join(repositoryRoot, "crates"), { recursive: true, encoding: "utf8" });
   const code = paths.flatMap((path) => (/\/src\/.*\.rs$/.test(path) ? readFile(repositoryRoot, "crates", path) : []));
-  for (const path of ["deploy/alerts.yml", "docs/operations.md", "docs/archive.md"]) {
-    for (const name of readFile(repositoryRoot, path).match(/\binterlane_[a-z_]+\b/g) ?? assert.fail(path)) {
+  const guides = readdirSync(join(repositoryRoot, "docs/operating")).map((name) => `docs/operating/${name}`);
+  for (const path of ["deploy/alerts.yml", "docs/reference/metrics.md", ...guides]) {
+    const names = readFile(repositoryRoot, path).match(/\binterlane_[a-z_]+\b/g);
+    assert.ok(names || guides.includes(path), `${path} names no metric`);
+    for (const name of names ?? []) {
       assert.ok(
         code.some((text) => text.includes(`"${name}"`)),
         `${path} names ${name}`,

@@ -95,7 +95,7 @@ test("a filter skips no logs whose answer is unwritten when its WebSocket closes
   }
 });
 
-// Expected to fail: STUCK-76 in the README's known issues.
+// Expected to fail: STUCK-76 in `docs/known-issues.md`.
 test("the polls of a batch together fit viem's limit of 10 MiB", { todo: "STUCK-76" }, async () => {
   const logFilter = { address: emitter, fromBlock, toBlock: toHex(transfer.blockNumber) };
   const ids = [await getResult(url, "eth_newFilter", logFilter), await getResult(url, "eth_newFilter", logFilter)];

@@ -1,4 +1,4 @@
-/** The limits in `docs/rpc.md`, on a devnet whose limits are small. */
+/** The limits in `docs/reference/rpc.md`, on a devnet whose limits are small. */
 
 import assert from "node:assert/strict";
 import { join } from "node:path";

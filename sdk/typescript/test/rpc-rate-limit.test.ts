@@ -1,4 +1,4 @@
-/** The rate limit and the idle timeout of `docs/rpc.md`, on a devnet where both are small. */
+/** The rate limit and the idle timeout of `docs/reference/rpc.md`, on a devnet where both are small. */
 
 import assert from "node:assert/strict";
 import { once } from "node:events";

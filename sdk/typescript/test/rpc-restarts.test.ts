@@ -211,7 +211,7 @@ test("a polled filter outlives a restart although others were abandoned", async 
   await call("eth_getFilterChanges", id);
 });
 
-// Expected to fail: WRONG-41 in the README's known issues. SIGKILL races with the writes of the batch's cursors.
+// Expected to fail: WRONG-41 in `docs/known-issues.md`. SIGKILL races with the writes of the batch's cursors.
 test("a filter repeats no logs after a crash right after its answer", { todo: "WRONG-41" }, async () => {
   for (let round = 0; round < 3; round++) {
     const requests = [];
@@ -277,7 +277,7 @@ test("SIGTERM keeps the connection of a running poll open for a second", async (
   assert.deepEqual(await call("eth_getFilterChanges", id), await call("eth_getLogs", filter));
 });
 
-// The restart is expected to fail: WRONG-56 in the README's known issues.
+// The restart is expected to fail: WRONG-56 in `docs/known-issues.md`.
 for (const fault of ["closed connection", "restart"]) {
   const options = { todo: fault === "restart" && "WRONG-56" };
   test(`a filter keeps its old logs if eth_getFilterLogs ends through a ${fault}`, options, async () => {
@@ -294,7 +294,7 @@ for (const fault of ["closed connection", "restart"]) {
   });
 }
 
-// Expected to fail: WRONG-55 in the README's known issues.
+// Expected to fail: WRONG-55 in `docs/known-issues.md`.
 test("a filter keeps the logs of an answer that its client does not read", { todo: "WRONG-55" }, async () => {
   const filter = { address: network.assets[1].address, fromBlock: "0x1" };
   const id = await call("eth_newFilter", filter);
@@ -318,7 +318,7 @@ test("a wait for a confirmation on an idle chain outlives a restart", async () =
   }
 });
 
-// Expected to fail: STUCK-70 in the README's known issues.
+// Expected to fail: STUCK-70 in `docs/known-issues.md`.
 test("a wait for a confirmation by `newHeads` outlives a restart", { todo: "STUCK-70" }, async (context) => {
   const account = privateKeyToAccount(network.accounts[14].privateKey);
   const raw = await account.signTransaction({ chainId, nonce: 1, to: account.address, gas: 21_000n, maxFeePerGas: 1n });

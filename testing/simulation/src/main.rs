@@ -1,7 +1,7 @@
 //! Runs the production services of a 13-node network on one thread, with virtual time, under seeded faults.
 //!
 //! Safety is checked at every finalized height. Once the faults have ended, every transaction must be finalized, every
-//! message resolved and every node ready. A seed replays exactly. See `docs/testing.md`.
+//! message resolved and every node ready. A seed replays exactly. See `docs/internals/testing.md`.
 
 mod clients;
 mod cluster;

@@ -60,7 +60,7 @@ pub struct Measurements {
     pub notes: Vec<String>,
 }
 
-/// The result of a run. `docs/benchmarking.md` describes the fields.
+/// The result of a run. `docs/reference/benchmarking.md` describes the fields.
 #[derive(Debug, Serialize)]
 pub struct Report {
     version: u32,

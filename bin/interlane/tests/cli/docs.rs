@@ -20,7 +20,7 @@ fn parse_limit(text: &str) -> Option<u128> {
 
 #[test]
 fn documented_limits_equal_the_constants() {
-    let page = read_page("limits.md");
+    let page = read_page("reference/limits.md");
     let actual = Vec::from_iter(page.lines().filter_map(|line| parse_limit(line.split('|').nth(2)?.trim())));
     let expected = [
         MAX_TRANSACTION_BYTES as u128,
@@ -53,7 +53,7 @@ fn documented_limits_equal_the_constants() {
 
 #[test]
 fn documented_rpc_limits_equal_the_defaults() {
-    let (page, mut actual) = (read_page("rpc.md"), BTreeMap::new());
+    let (page, mut actual) = (read_page("reference/rpc.md"), BTreeMap::new());
     for row in page.split("## Limits").nth(1).unwrap().lines().filter(|line| line.starts_with("| `")) {
         let [keys, values] = [1, 2].map(|column| row.split('|').nth(column).unwrap().trim().split(", "));
         let parse_entry = |(key, value): (&str, _)| Some((key.replace('`', ""), parse_limit(value)?));
@@ -67,7 +67,7 @@ fn documented_rpc_limits_equal_the_defaults() {
 
 #[test]
 fn documented_format_versions_equal_the_constants() {
-    let page = read_page("operations.md").to_lowercase();
+    let page = read_page("reference/formats.md").to_lowercase();
     let table = page.split_once("| format | version written |").unwrap().1.split("\n\n").next().unwrap();
     // Most of the constants are private to their modules.
     for (format, path, constant) in [

@@ -1,4 +1,4 @@
-//! The procedures of `docs/operations.md`, on the example topology, while payments flow on every channel.
+//! The procedures of `docs/operating`, on the example topology, while payments flow on every channel.
 
 use std::{collections::BTreeMap, os::unix::fs::PermissionsExt, path::Path};
 

@@ -19,7 +19,7 @@ use crate::{create_keys, start_validator};
 
 const ROLLUP_COUNT: u64 = 40;
 const BLOCKS_PER_HOUR: u64 = 72_000;
-/// 35 GiB on a validator that stores all batches, and 24 GiB on a verifier of all rollups (`docs/operations.md`).
+/// 35 GiB on a validator that stores all batches, and 24 GiB on a verifier of all rollups (`docs/operating/sizing.md`).
 const BATCH_SEGMENTS_PER_HOUR: u64 = 1120;
 const HISTORY_SEGMENTS_PER_HOUR: u64 = 768;
 /// Assumes 5 kB for each base block.

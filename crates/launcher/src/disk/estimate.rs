@@ -1,4 +1,4 @@
-//! The disk that each role needs for the history at a given load. `docs/archive.md` has the measurements behind it.
+//! The disk that each role needs for the history at a given load. See `docs/operating/sizing.md`.
 
 use std::collections::BTreeMap;
 use std::fmt;

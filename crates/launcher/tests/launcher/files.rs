@@ -114,7 +114,8 @@ fn key_files_are_random_private_and_never_replaced() {
 
 #[test]
 fn documented_node_configuration_parses_and_wrong_ones_are_refused() {
-    let manual = fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/configuration.md")).unwrap();
+    let manual =
+        fs::read_to_string(concat!(env!("CARGO_MANIFEST_DIR"), "/../../docs/reference/configuration.md")).unwrap();
     let example = manual
         .split("```")
         .filter_map(|block| block.strip_prefix("toml"))

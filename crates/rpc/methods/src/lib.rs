@@ -1,6 +1,6 @@
 //! The Ethereum and `interlane_` JSON-RPC methods of a chain, and the budgets and quotas of their callers.
 //!
-//! Answers come from finalized state unless a request names the `pending` tag. `docs/rpc.md` is the reference.
+//! Answers come from finalized state unless a request names the `pending` tag. See `docs/reference/rpc.md`.
 
 mod announcer;
 pub mod budget;

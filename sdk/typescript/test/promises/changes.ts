@@ -1,4 +1,4 @@
-/** Changes the registry of a devnet with the commands of `docs/operations.md`. */
+/** Changes the registry of a devnet with the commands of `docs/operating/changes.md`. */
 
 import { execFile } from "node:child_process";
 import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";

@@ -1,4 +1,4 @@
-/** Checks base fees, messages' fees and relayers' rewards against the rules of `docs/fees.md`. */
+/** Checks base fees, messages' fees and relayers' rewards against the rules of `docs/reference/fees.md`. */
 
 import { hexToBytes, isHex, size, zeroAddress, type Hex } from "viem";
 import type { ChainModel, Message, Model, Report } from "./model.js";

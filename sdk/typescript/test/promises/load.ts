@@ -36,7 +36,7 @@ const REFERENCE_PAYER_INDEX = LOW_BIDDER_INDEX + 1;
 const SPONSOR_INDEX = REFERENCE_PAYER_INDEX + 1;
 /** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
 const FEE_CAP_FACTOR = 16n;
-/** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/rpc.md`). */
+/** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/reference/rpc.md`). */
 const BATCH_TIMEOUT_MS = 250;
 /** Creation code of 3 kB that hashes until it is out of gas, so a few hundred transactions overload a chain. */
 export const EXPENSIVE_CALL: Call = { data: `0x5b60205f20505f56${"00".repeat(3_000)}`, gas: 5_000_000n };

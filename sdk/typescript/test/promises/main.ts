@@ -1,4 +1,4 @@
-/** A black-box check of the promises under load and faults. `docs/promises.md` describes its options. */
+/** A black-box check of the promises under load and faults. `docs/reference/promises.md` describes its options. */
 
 import { execFileSync } from "node:child_process";
 import { randomInt } from "node:crypto";

@@ -1,4 +1,4 @@
-//! Records the archive of a release. `docs/testing.md` has the command.
+//! Records the archive of a release. `docs/internals/testing.md` has the command.
 
 use std::{collections::BTreeMap, path::Path, time::Duration};
 

@@ -204,7 +204,7 @@ fn two_replicas_restored_from_disk_images_wait_for_a_survivor_that_starts_late()
     });
 }
 
-// Expected to fail: LOSS-10 in the README's known issues.
+// Expected to fail: LOSS-10 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "LOSS-10")]
 fn two_replicas_restored_from_disk_images_commit_no_second_history() {

@@ -92,7 +92,7 @@ fn force_rejoin_without_vote_mark(simulation: &Simulation, index: usize) {
     request_forced_rejoin(simulation, index);
 }
 
-// Expected to fail: HALT-19 in the README's known issues.
+// Expected to fail: HALT-19 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "HALT-19")]
 fn replicas_with_current_journals_and_no_vote_marks_resume_when_forced() {
@@ -316,14 +316,14 @@ fn a_vote_mark_or_a_follower_exposes_a_survivor_that_hides_finalizations() {
     force_rejoin_with_lying_survivor(Evidence::Follower);
 }
 
-// Expected to fail: KNOWN-15 in the README's known issues.
+// Expected to fail: KNOWN-15 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "KNOWN-15")]
 fn a_survivor_with_the_only_record_of_a_finalization_cannot_hide_it() {
     force_rejoin_with_lying_survivor(Evidence::Nothing);
 }
 
-// Expected to fail: KNOWN-15 in the README's known issues.
+// Expected to fail: KNOWN-15 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "KNOWN-15")]
 fn a_restored_proposer_whose_vote_reached_only_a_silent_peer_does_not_vote_again() {

@@ -144,7 +144,7 @@ fn clocks_that_are_ahead_for_less_time_than_their_offset_do_not_move_block_time(
     check_block_time_after_a_start_with_clocks_ahead(15_000, 8);
 }
 
-// Expected to fail: WRONG-10 in the README's known issues.
+// Expected to fail: WRONG-10 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "WRONG-10")]
 fn clocks_that_are_ahead_for_longer_than_their_offset_do_not_move_block_time() {

@@ -502,7 +502,7 @@ fn call_forces_no_item_if_its_rival_reached_only_one_validator() {
     }
 }
 
-// Expected to fail: SEC-24 in the README's known issues.
+// Expected to fail: SEC-24 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "SEC-24")]
 fn call_forces_no_item_if_its_rival_is_one_of_many_that_reached_only_one_validator() {
@@ -524,7 +524,7 @@ fn call_below_the_base_fee_of_the_ledger_forces_no_item() {
     });
 }
 
-// Expected to fail: SEC-24 in the README's known issues.
+// Expected to fail: SEC-24 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "SEC-24")]
 fn call_below_the_base_fee_after_uncommitted_ledger_blocks_forces_no_item() {

@@ -164,7 +164,7 @@ fn guide_quotes_the_tested_shop() {
         let text = std::fs::read_to_string(format!("{}/../../../{path}", env!("CARGO_MANIFEST_DIR"))).unwrap();
         text.split_whitespace().collect::<Vec<_>>().join(" ")
     };
-    let (guide, shop) = (read_words("docs/contracts.md"), read_words("contracts/examples/Shop.sol"));
+    let (guide, shop) = (read_words("docs/building/contracts.md"), read_words("contracts/examples/Shop.sol"));
     let examples: Vec<_> = guide.split("```").filter_map(|block| block.strip_prefix("solidity")).collect();
     assert!(!examples.is_empty());
     for example in examples {

@@ -169,7 +169,7 @@ fn a_rollup_with_the_id_of_a_cancelled_one_gets_the_default_fees() {
     }
 }
 
-// Expected to fail: STUCK-46 in the README's known issues.
+// Expected to fail: STUCK-46 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "STUCK-46")]
 fn a_successor_takes_effect_while_a_second_verifier_is_lost() {

@@ -87,7 +87,7 @@ fn a_header_lists_a_drain_time_until_it_has_passed() {
     assert_eq!(harness.settlement.header().rules.drain_times_ms, []);
 }
 
-// Expected to fail: KNOWN-13 in the README's known issues.
+// Expected to fail: KNOWN-13 in `docs/known-issues.md`.
 #[test]
 #[should_panic(expected = "KNOWN-13")]
 fn a_stopped_chain_does_not_let_another_take_the_old_escrow() {
