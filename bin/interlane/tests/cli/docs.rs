@@ -1,6 +1,9 @@
-//! The manual's limits are those of the code. `sdk/typescript/test/docs.test.ts` runs its commands.
+//! The manual's limits, format versions and links are right. `sdk/typescript/test/docs.test.ts` runs its commands.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::BTreeMap,
+    path::{Path, PathBuf},
+};
 
 use interlane_execution::{MAX_REVERT_DATA_BYTES, gas::MAX_TRANSACTION_GAS};
 use interlane_primitives::limits::*;
@@ -103,4 +106,49 @@ fn documented_format_versions_equal_the_constants() {
         let actual = table.lines().find(|row| row.contains(format)).expect(format).split('|').nth(2).unwrap().trim();
         assert_eq!(actual, expected, "the version of {format}");
     }
+}
+
+/// Returns the lines of a Markdown file that are outside its code blocks.
+fn list_prose_lines(path: &Path) -> Vec<String> {
+    let text = std::fs::read_to_string(path).unwrap();
+    text.split("```").step_by(2).flat_map(str::lines).map(str::to_owned).collect()
+}
+
+/// Returns the anchor that GitHub gives to each heading of a Markdown file.
+fn list_anchors(path: &Path) -> Vec<String> {
+    let is_kept = |character: &char| character.is_alphanumeric() || "-_ ".contains(*character);
+    let lines = list_prose_lines(path);
+    let headings = lines.iter().filter_map(|line| Some(line.strip_prefix('#')?.trim_start_matches('#').trim()));
+    headings
+        .map(|heading| String::from_iter(heading.to_lowercase().chars().filter(is_kept)).replace(' ', "-"))
+        .collect()
+}
+
+fn list_pages(directory: &Path) -> Vec<PathBuf> {
+    let paths = std::fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    let paths = paths.flat_map(|path| if path.is_dir() { list_pages(&path) } else { vec![path] });
+    paths.filter(|path| path.extension().is_some_and(|extension| extension == "md")).collect()
+}
+
+#[test]
+fn links_of_the_manual_name_existing_files_and_headings() {
+    let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
+    let mut pages = list_pages(&root.join("docs"));
+    let other_pages = ["README.md", "CHANGELOG.md", "sdk/typescript/README.md", "workloads/README.md"];
+    pages.extend(other_pages.map(|name| root.join(name)));
+    let (mut link_count, mut broken_links) = (0, Vec::new());
+    for page in pages {
+        let text = list_prose_lines(&page).join("\n");
+        let links = text.split("](").skip(1).map(|rest| rest.split(')').next().unwrap());
+        for link in links.filter(|link| !link.contains("://")) {
+            let (path, anchor) = link.split_once('#').unwrap_or((link, ""));
+            let target = if path.is_empty() { page.clone() } else { page.with_file_name(path) };
+            if !target.exists() || !(anchor.is_empty() || list_anchors(&target).iter().any(|name| name == anchor)) {
+                broken_links.push(format!("{}: {link}", page.strip_prefix(&root).unwrap().display()));
+            }
+            link_count += 1;
+        }
+    }
+    assert!(link_count > 100, "link_count is {link_count}");
+    assert!(broken_links.is_empty(), "broken links: {broken_links:#?}");
 }
