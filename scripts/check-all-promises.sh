@@ -24,7 +24,9 @@ list_runs() {
   for ((shard = 1; shard <= shard_count; shard++)); do
     echo "--shard $shard/$shard_count ${configurations[(shard + seed) % ${#configurations[@]}]}"
   done
-  echo "--duration 30 --settings test/promises/small-pool.toml --scenario fill-pool-without-verifiers --mutate"
+  # The mutations need the records of these scenarios.
+  echo --shard 1/1 --settings test/promises/small-pool.toml --mutate \
+    --scenario={fill-pool-without-verifiers,wipe-one-per-role-during-mints,replace-validator-during-pauses}
   [[ -z ${PROGRAM_0_4_0:-} ]] || echo "--upgrade-from $PROGRAM_0_4_0 $faults $retention --observers"
   [[ -z ${PROGRAM_8B6A3D3:-} ]] || echo "--upgrade-from $PROGRAM_8B6A3D3 $faults $retention"
   [[ -z ${PROGRAM_639EE01:-} ]] || echo "--rolling-upgrade-from $PROGRAM_639EE01 $faults $retention"

@@ -5,10 +5,11 @@ import { mkdirSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
+import type { Hex } from "viem";
 import { interlaneBinary } from "../support/devnet.js";
 import { getMetricsPort, isReady, readMetrics, type Cluster, type Node } from "./cluster.js";
 import type { Random } from "./random.js";
-import { TARGET_GAS_PER_SECOND } from "./record.js";
+import { getMaxDueHeight, TARGET_GAS_PER_SECOND, type Notice } from "./record.js";
 
 /** The base blocks that must become final within one timeout. */
 const MAX_AWAITED_BLOCKS = 600;
@@ -56,6 +57,19 @@ export async function addRollup(cluster: Cluster, operator: Node) {
     `add-rollup --name added-${id + 1} --chain-id ${id + 1} --fee-account ${feeAccount} ${nodes}`,
   );
   await waitForScheduledChanges(cluster, `the start of chain ${id + 1}`);
+}
+
+/** Registers an asset without a supply, which `threshold` of `signers` can mint. */
+export async function addIssuedAsset(
+  cluster: Cluster,
+  signers: Hex[],
+  threshold: number,
+): Promise<{ address: Hex; name: string }> {
+  const symbol = `MINT${(await readRegistry(cluster)).assets.length}`;
+  const keys = `--issuer-threshold ${threshold} --issuer-keys ${signers.join(" ")}`;
+  await applyChange(cluster, `add-asset --symbol ${symbol} --name ${symbol} --decimals 6 ${keys}`);
+  await runCommand(cluster, "registry --network network.json --update");
+  return (await readRegistry(cluster)).assets.at(-1);
 }
 
 /** Activates the newest rules with higher limits, and runs `injectFault` again and again until they are in effect. */
@@ -190,6 +204,32 @@ export async function replaceNode(cluster: Cluster, oldNode: Node) {
 }
 
 /**
+ * Records the notice of each pending group of a change that followed `heightBefore`. Returns the height at which all
+ * are due, but at most the one that `docs/protocol.md` allows.
+ */
+async function recordNotices(cluster: Cluster, heightBefore: number, isImmediate: boolean): Promise<number> {
+  const { activations, membership } = (await readRegistry(cluster)).rules;
+  const limits = activations.findLast((activation: any) => activation.limits)?.limits;
+  const { verifierChangeDelay, certificateLifetime } = limits ?? cluster.network.genesis.parameters;
+  const heightAfter = await readFinalizedHeight(cluster);
+  let maxDueHeight = 0;
+  for (const { group, dueHeight } of membership.pending) {
+    const notice: Notice = {
+      type: "notice",
+      subject: JSON.stringify(group),
+      heightBefore,
+      heightAfter,
+      delay: isImmediate ? 0 : verifierChangeDelay,
+      maxPostponement: group === "validators" ? 0 : 2 * certificateLifetime,
+      dueHeight,
+    };
+    cluster.recorder.addEntry(notice);
+    maxDueHeight = Math.max(maxDueHeight, Math.min(dueHeight, getMaxDueHeight(notice)));
+  }
+  return maxDueHeight;
+}
+
+/**
  * Replaces a validator or storage node. It calls `injectFault` again and again while the change is pending, and once
  * more after it, while `oldNode` still runs. With `isImmediate`, `oldNode` is stopped before the change instead.
  */
@@ -203,10 +243,11 @@ export async function replaceMember(
   const [node, options] = await startSuccessor(cluster, oldNode);
   if (isImmediate) await cluster.removeNode(oldNode);
   const command = oldNode.role === "base" ? "replace-validator" : "replace-storage-node";
+  const heightBefore = await readFinalizedHeight(cluster);
   await applyChange(cluster, `${command} ${options}${isImmediate ? " --immediate" : ""}`, [...validators, node]);
   const findPendingChange = async () => (await readRegistry(cluster)).rules.membership.pending[0];
   // A storage group's next change is due two certificate lifetimes after its last, which can exceed one timeout.
-  const dueHeight = (await findPendingChange())?.dueHeight ?? 0;
+  const dueHeight = await recordNotices(cluster, heightBefore, isImmediate);
   for (let height = await readFinalizedHeight(cluster); height < dueHeight;) {
     const nextHeight = Math.min(dueHeight, height + MAX_AWAITED_BLOCKS);
     const hasReachedHeight = async () => {

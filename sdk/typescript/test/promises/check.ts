@@ -9,12 +9,14 @@ import { checkAudits, checkOldState, checkRetention } from "./history.js";
 import { Model, parseStateRead, type CHECKS, type Report } from "./model.js";
 import {
   ERROR_CODES,
+  getMaxDueHeight,
   HIGHEST_PRIORITY_FEE,
   isSend,
   PRIORITY_REFUSAL,
   type Action,
   type Entry,
   type Exchange,
+  type Notice,
   type RunEvent,
   type Setup,
 } from "./record.js";
@@ -123,13 +125,25 @@ function checkRebuilds(events: RunEvent[], report: Report) {
   }
 }
 
-/** Drops the requests that an earlier release does not know, and gives the empty blocks and outcomes of 0.4.0 today's form. */
+function checkNotices(notices: Notice[], report: Report) {
+  for (const notice of notices) {
+    const { subject, heightBefore, delay, dueHeight } = notice;
+    const [minimum, maximum] = [heightBefore + 1 + delay, getMaxDueHeight(notice)];
+    if (!(dueHeight >= minimum && dueHeight <= maximum))
+      report("notice", `the change of ${subject} is due at height ${dueHeight}, expected ${minimum} to ${maximum}`);
+  }
+}
+
+/** Drops the requests that an earlier release does not know, and gives its empty blocks, outcomes and codes today's form. */
 function convertOldAnswers(exchanges: Exchange[], upgradeMs: number): Exchange[] {
   const emptyRoot = exchanges.find(({ result }) => result?.transactions?.length === 0)?.result.transactionsRoot;
   return exchanges.flatMap((exchange) => {
     const { method, startMs, result, error } = exchange;
     if (startMs >= upgradeMs) return exchange;
     if (error?.code === ERROR_CODES.methodNotFound) return [];
+    // Up to 8b6a3d3, this refusal had the code of a permanent one, although another node could execute the transaction.
+    if (error?.code === ERROR_CODES.invalid && error.message.startsWith("replacement transaction underpriced"))
+      return { ...exchange, error: { ...error, code: ERROR_CODES.overloaded } };
     if (method === "interlane_subscribeOutcomes" && result)
       return { ...exchange, result: result.map((item: any) => ({ baseFee: 1, ...item })) };
     if (!emptyRoot || result?.transactionsRoot !== emptyRoot) return exchange;
@@ -190,6 +204,8 @@ export function checkRecord(entries: Entry[]) {
   checkAudits(setup, model, audits, report);
   new AdmissionCheck(model, exchanges, events, freshness, report).checkAnswers(firstRefusalMs);
   checkRebuilds(events, report);
+  const notices = entries.filter((entry) => entry.type === "notice");
+  checkNotices(notices, report);
   const splitBatches = checkPriorities(model, exchanges, report);
   if (splitBatches === 0 && events.some(({ action }) => action === "pool-full"))
     report("coverage", "no batch for a nearly full pool had both an admission and a refusal for priority");
@@ -218,6 +234,7 @@ export function checkRecord(entries: Entry[]) {
     stateReads: statistics.reduce((sum, { stateReadCount }) => sum + stateReadCount, 0),
     oldStateReads,
     audits: audits.length,
+    notices: notices.length,
     uncheckedAdmissions: exchanges.filter(({ error }) => error?.code === ERROR_CODES.unconfirmed && !error.data).length,
     damagedFiles: countEvents("damage"),
     rebuilds: countEvents("rebuild"),

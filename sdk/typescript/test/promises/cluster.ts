@@ -2,12 +2,14 @@
 
 import assert from "node:assert/strict";
 import { execFile, spawn } from "node:child_process";
+import { once } from "node:events";
 import { closeSync, cpSync, existsSync, openSync, readdirSync, readFileSync, statSync } from "node:fs";
 import { rm } from "node:fs/promises";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 import type { Hex } from "viem";
+import type { Genesis } from "../../src/network.js";
 import type { Action, Endpoint } from "./record.js";
 import type { Recorder } from "./recorder.js";
 
@@ -15,6 +17,7 @@ export type Node = { name: string; role: string; pid: number; dataDir: string; c
 export type Disk = "current" | "empty" | "old";
 type Chain = { chainId: number; rpcUrls: string[] };
 type NetworkFile = {
+  genesis: Genesis;
   base: Chain;
   rollups: Chain[];
   assets: { address: Hex }[];
@@ -59,6 +62,19 @@ function spawnLogged([program, ...commandArguments]: string[], logPath: string) 
   return child;
 }
 
+/** Returns the devnet's process once every node is ready. */
+async function spawnDevnet(command: string[], directory: string, recorder: Recorder, layoutPath?: string) {
+  if (layoutPath) cpSync(layoutPath, join(directory, "devnet.toml"));
+  const logPath = `${directory}.log`;
+  const devnet = spawnLogged([...command, "--data-dir", directory], logPath);
+  process.on("exit", () => devnet.kill());
+  await recorder.waitUntil("network.json", () => {
+    assert.equal(devnet.exitCode, null, `the devnet exited: ${readFileSync(logPath, "utf8")}`);
+    return existsSync(join(directory, "network.json"));
+  });
+  return devnet;
+}
+
 async function copyDirectory(source: string, target: string) {
   await rm(target, { recursive: true, force: true });
   if (existsSync(source)) await promisify(execFile)("cp", ["-a", "--sparse=always", source, target]);
@@ -94,16 +110,15 @@ export class Cluster {
   /** Every process of the devnet is stopped when this process exits. */
   static async startDevnet(command: string[], outputDirectory: string, recorder: Recorder, layoutPath?: string) {
     const directory = join(outputDirectory, "devnet");
-    if (layoutPath) cpSync(layoutPath, join(directory, "devnet.toml"));
-    const logPath = join(outputDirectory, "devnet.log");
-    const devnet = spawnLogged([...command, "--data-dir", directory], logPath);
-    process.on("exit", () => devnet.kill());
-    const networkPath = join(directory, "network.json");
-    await recorder.waitUntil("network.json", () => {
-      assert.equal(devnet.exitCode, null, `the devnet exited: ${readFileSync(logPath, "utf8")}`);
-      return existsSync(networkPath);
-    });
-    return new Cluster(JSON.parse(readFileSync(networkPath, "utf8")), directory, recorder);
+    await spawnDevnet(command, directory, recorder, layoutPath);
+    return new Cluster(JSON.parse(readFileSync(join(directory, "network.json"), "utf8")), directory, recorder);
+  }
+
+  /** Creates the network that `startDevnet` then resumes. The genesis keeps the history policy of this `command`. */
+  static async createDevnet(command: string[], outputDirectory: string, recorder: Recorder, layoutPath?: string) {
+    const devnet = await spawnDevnet(command, join(outputDirectory, "devnet"), recorder, layoutPath);
+    devnet.kill();
+    await once(devnet, "exit");
   }
 
   getNodes(...roles: string[]): Node[] {

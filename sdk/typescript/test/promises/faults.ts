@@ -17,6 +17,7 @@ import {
 import { runWithClockOffset } from "./clocks.js";
 import { isReady, type Cluster, type Disk, type Node } from "./cluster.js";
 import { damageFile, refuseDescriptors } from "./damage.js";
+import { runIssuer } from "./issuer.js";
 import { EXPENSIVE_CALL, GAS_BURNING_CALL, STORAGE_CALL, type Load } from "./load.js";
 import { startObservers } from "./observers.js";
 import type { Random } from "./random.js";
@@ -365,6 +366,8 @@ function createScenarios(cluster: Cluster, load: Load, random: Random): Record<s
       replaceMember(cluster, random.pickItem(cluster.getStorageNodes()), true, async (isPending) => {
         if (!isPending) await restartNodes(cluster.getNodes("operator", "verifier"), "empty");
       }),
+    "wipe-one-per-role-during-mints": () =>
+      runIssuer(cluster, load, random.forkStream(), () => restartNodes(pickOnePerRole(), "empty")),
   };
 }
 

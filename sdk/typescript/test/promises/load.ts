@@ -34,6 +34,7 @@ const FIRST_BIDDER_INDEX = SENDERS_PER_CHAIN + 3;
 const LOW_BIDDER_INDEX = FIRST_BIDDER_INDEX + 4;
 const REFERENCE_PAYER_INDEX = LOW_BIDDER_INDEX + 1;
 const SPONSOR_INDEX = REFERENCE_PAYER_INDEX + 1;
+export const TREASURY_INDEX = SPONSOR_INDEX + 1;
 /** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
 const FEE_CAP_FACTOR = 16n;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/reference/rpc.md`). */
@@ -52,7 +53,7 @@ const createInitCode = (code: string): Hex => `0x${FILL_STORAGE_CODE}6f${code}5f
 /** Adds 512 keys to the state, so hashing and snapshots take long although execution does not. */
 export const STORAGE_CALL: Call = { data: createInitCode(RECIPIENT_CODES[0]), gas: 12_000_000n };
 
-type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint; maxPriorityFeePerGas?: bigint };
+export type Call = { to?: Hex; value?: bigint; data?: Hex; gas?: bigint; maxPriorityFeePerGas?: bigint };
 /** The transactions that compete for one nonce, and the pool that accepted the first of them. */
 type Submission = { variants: Hex[]; acceptor?: { endpoint: Endpoint; poolLossCount: number }; isOrdered?: boolean };
 
@@ -68,6 +69,8 @@ export class Load {
   readonly finalizedHashes = new Set<Hex>();
   readonly wallets: Hex[];
   readonly contracts: Hex[];
+  /** The assets that scenarios have registered. */
+  readonly addedAssets: Hex[] = [];
   private readonly forcedCalls: Call[] = [];
   /** The first nonce of account 0 that may lack a receipt, by chain id. */
   private readonly firstSenderNonces = new Map<number, number>();
@@ -131,6 +134,14 @@ export class Load {
     for (const submission of submissions) submission.isOrdered = isOrdered;
     await injectFault();
     await this.recorder.waitForTask(subject, this.waitForReceipts(chainId, submissions, random));
+  }
+
+  /** Sends `calls` in one batch from an account that no client uses. Returns whether each got a receipt in time. */
+  async sendCalls(chainId: number, accountIndex: number, calls: Call[], random: Random): Promise<boolean> {
+    const submissions = await this.signScenarioCalls(chainId, calls, accountIndex);
+    await this.submitBatch(random.pickItem(this.cluster.getEndpoints(chainId)), submissions);
+    const receipts = this.waitForReceipts(chainId, submissions, random);
+    return this.recorder.waitForTask(`the calls of account ${accountIndex} on chain ${chainId}`, receipts);
   }
 
   /** Sends `call` 500 times in 5 s, and repeats refused transactions until each has a receipt. */

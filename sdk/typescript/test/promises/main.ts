@@ -88,8 +88,13 @@ async function recordRun(seed: number, schedule: Schedule, outputDirectory: stri
   const settingsPath = join(outputDirectory, "settings.toml");
   writeFileSync(settingsPath, hasPayee ? `${settings}\n[relayer]\npayee = "${PAYEE}"\n` : settings);
   if (options.scenario?.some((name) => name.startsWith("step-clocks")) ?? true) enableClockSteps(outputDirectory);
+  const devnetCommand = [firstBinary, "devnet", "--base-port", basePort, ...feeOptions];
+  // A devnet's genesis cannot name an archiver. So this one keeps everything, and the floor stays at 0 until one change
+  // sets both the retention and the archiver.
+  if (options.observers && hasRetention && !hasOldStart)
+    await Cluster.createDevnet(devnetCommand, outputDirectory, recorder, options.layout);
   const cluster = await Cluster.startDevnet(
-    [firstBinary, "devnet", "--base-port", basePort, "--settings", settingsPath, ...feeOptions],
+    [...devnetCommand, "--settings", settingsPath],
     outputDirectory,
     recorder,
     options.layout,

@@ -22,6 +22,8 @@ import {
   GATEWAY,
   GATEWAY_ABI,
   isSend,
+  ISSUER_ABI,
+  ISSUER_THRESHOLD,
   LASTING_STEP_SECONDS,
   type Exchange,
   type RunEvent,
@@ -32,6 +34,7 @@ const MAX_CLOCK_SKEW_MS = 500;
 /** From a `clock-lead` event: the rest of the step, and block time's return at half the speed of the clocks. */
 const CLOCK_LEAD_DURATION_MS = 6_000 + 3 * LASTING_STEP_SECONDS * 1000;
 const GATEWAY_SELECTORS = GATEWAY_ABI.filter((item) => item.type === "function").map(toFunctionSelector);
+const ISSUER_SELECTORS = ISSUER_ABI.map(toFunctionSelector);
 /** The use of a reference, and its new key. */
 const REFERENCE_GAS = 44_000n;
 
@@ -58,6 +61,8 @@ export const CHECKS = {
   reward: "a relayer earns a message's share exactly or not at all, and at most once",
   reference: "a reference pays at most once and only before its expiry, and payment logs equal what was signed",
   delegation: "a call runs the delegate of the last authorization with the wallet's nonce",
+  issuer: "an order executes once, in the order of nonces, and only with a threshold of distinct keys",
+  notice: "a change of members is due after its notice, or at most two certificate lifetimes after the last handover",
   trace: "a trace has its receipt's gas and result",
   audit: "the audits of the network and of the archive pass, and the archive has every outcome",
   coverage: "the run exercised every outcome and endpoint",
@@ -369,6 +374,8 @@ export class Model {
     transferValue(miner, zeroAddress, gasUsed * price);
     if (transaction.authorizationList)
       return this.applyAuthorizations(chain, number, receipt, transaction.authorizationList);
+    if (ISSUER_SELECTORS.some((selector) => data?.startsWith(selector)))
+      return this.applyOrder(chain, number, receipt, data!);
     if (receipt.status !== "0x1") return;
     if (to === GATEWAY) {
       for (const { destination, recipient, asset, amount } of decodePayments(data))
@@ -382,6 +389,21 @@ export class Model {
       const [recipient, amount] = decodeFunctionData({ abi: erc20Abi, data }).args as [Hex, bigint];
       transferValue(recipient, to, amount);
     }
+  }
+
+  /** Only issuer keys sign orders, each key has one signature for an order, and the holder can pay each burn. */
+  private applyOrder(chain: ChainModel, number: number, { to: token, transactionHash, status }: any, data: Hex) {
+    const [order, signatures] = decodeFunctionData({ abi: ISSUER_ABI, data }).args;
+    const nonceKey = `${token}/order-nonce`;
+    const isValid =
+      order.nonce === chain.getValues(nonceKey, number, number)[0] && new Set(signatures).size >= ISSUER_THRESHOLD;
+    const expected = isValid ? "0x1" : "0x0";
+    if (status !== expected)
+      this.report("issuer", `order ${transactionHash} has status ${status}, expected ${expected}`);
+    if (!isValid) return;
+    chain.addValue(nonceKey, number, 1n);
+    if ("to" in order) chain.addBalance(order.to, token, number, order.amount);
+    else chain.addBalance(order.from, token, number, -order.amount);
   }
 
   /** The transaction calls the signer of its authorizations, which stay in effect even if that call reverts. */

@@ -6,11 +6,13 @@ import {
   ERROR_CODES,
   GATEWAY,
   GATEWAY_ABI,
+  getMaxDueHeight,
   PAYEE,
   PAYMENT_ABI,
   PRIORITY_REFUSAL,
   type Entry,
   type Exchange,
+  type Notice,
 } from "./record.js";
 
 const ABI = [...GATEWAY_ABI, ...PAYMENT_ABI];
@@ -74,6 +76,11 @@ class RecordCopy {
       exchange.result = toHex(changeBalance(BigInt(exchange.result)));
   }
 
+  changeNotice(getDueHeight: (notice: Notice) => number) {
+    const notice = this.entries.find((entry) => entry.type === "notice")!;
+    this.entries.push({ ...notice, dueHeight: getDueHeight(notice) });
+  }
+
   shiftTimestamps(offsetMs: number) {
     for (const { result } of this.selectExchanges("interlane_subscribeOutcomes"))
       for (const item of result) item.timestampMs += offsetMs;
@@ -98,6 +105,25 @@ const MUTATIONS: [Violation["check"], string, (record: RecordCopy) => unknown][]
       for (const { result } of record.selectExchanges("eth_getBlockReceipts"))
         for (const receipt of result) if (receipt.to === GATEWAY) receipt.status = "0x1";
     },
+  ],
+  [
+    "issuer",
+    "every order executes",
+    (record) => {
+      const { assets } = record.entries.find((entry) => entry.type === "setup")!;
+      for (const { result } of record.selectExchanges("eth_getBlockReceipts"))
+        for (const receipt of result) if (![GATEWAY, ...assets].includes(receipt.to)) receipt.status = "0x1";
+    },
+  ],
+  [
+    "notice",
+    "a change of members is due one block early",
+    (record) => record.changeNotice(({ heightBefore, delay }) => heightBefore + delay),
+  ],
+  [
+    "notice",
+    "a change of members is due one block late",
+    (record) => record.changeNotice((notice) => getMaxDueHeight(notice) + 1),
   ],
   [
     "trace",

@@ -75,9 +75,8 @@ export class ChainReader {
   }
 
   async readBalances() {
-    await Promise.all(
-      this.endpoints.map((endpoint) => this.readWithRetries(endpoint, this.createStateRequests("latest"))),
-    );
+    const requests = this.createStateRequests("latest", [...this.setup.assets, ...this.load.addedAssets]);
+    await Promise.all(this.endpoints.map((endpoint) => this.readWithRetries(endpoint, requests)));
   }
 
   /** Reads every block, receipt, log and status again, from every endpoint. */
@@ -117,10 +116,9 @@ export class ChainReader {
     );
   }
 
-  private createStateRequests(block: string): Request[] {
-    const { holders, assets } = this.setup;
+  private createStateRequests(block: string, assets = this.setup.assets): Request[] {
     return [
-      ...holders.flatMap((holder) => assets.map((asset) => createBalanceRequest(holder, asset, block))),
+      ...this.setup.holders.flatMap((holder) => assets.map((asset) => createBalanceRequest(holder, asset, block))),
       ...this.load.contracts.map((contract): Request => ["eth_getStorageAt", contract, "0x0", block]),
     ];
   }

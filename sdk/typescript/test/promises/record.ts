@@ -20,6 +20,11 @@ export const PAYMENT_ABI = parseAbi([
   "event PaymentDelivered(bytes32 indexed id, address indexed recipient, bytes32 indexed referenceId, uint64 peer, address sender, address asset, uint256 amount)",
   "event PaymentReturned(bytes32 indexed id, address indexed sender, bytes32 indexed referenceId, uint64 peer, address recipient, address asset, uint256 amount)",
 ]);
+export const ISSUER_ABI = parseAbi([
+  "function mint((address to, uint256 amount, uint256 nonce, uint256 deadline, bytes32 networkId) order, bytes[] signatures)",
+  "function burn((address from, uint256 amount, uint256 nonce, uint256 deadline, bytes32 networkId) order, bytes[] signatures)",
+]);
+export const ISSUER_THRESHOLD = 2;
 export const ERROR_CODES = {
   transport: 0,
   unconfirmed: 4,
@@ -130,7 +135,21 @@ export type Statistics = {
 };
 /** The result of `interlane audit` after the run. */
 export type Audit = { type: "audit"; source: "network" | "archive"; report?: any; error?: string };
-export type Entry = Setup | Exchange | RunEvent | Statistics | Audit;
+/** A group's pending change of members. The change is in a block above `heightBefore`, and at most `heightAfter`. */
+export type Notice = {
+  type: "notice";
+  subject: string;
+  heightBefore: number;
+  heightAfter: number;
+  /** The blocks of notice, which are 0 for an immediate change. */
+  delay: number;
+  /** The blocks for which the group's previous handover can postpone the change. */
+  maxPostponement: number;
+  dueHeight: number;
+};
+export const getMaxDueHeight = ({ heightAfter, delay, maxPostponement }: Notice) =>
+  heightAfter + Math.max(delay, maxPostponement);
+export type Entry = Setup | Exchange | RunEvent | Statistics | Audit | Notice;
 
 /** Unix time from a monotonic clock. */
 export const getTimeMs = () => performance.timeOrigin + performance.now();
