@@ -3,6 +3,7 @@
 use alloy_eips::eip2718::Encodable2718;
 use borsh::{BorshDeserialize, BorshSerialize};
 use interlane_execution::{Allocation, Transaction, UnrecoveredTransaction};
+use interlane_history::{EncodedBlock, HashedReceipts};
 use interlane_primitives::{Address, Block, Genesis, Handover, Item, codec};
 use interlane_wire::{base, log, rollup, sequencer, snapshot, storage};
 
@@ -30,6 +31,8 @@ pub const WIRE_MESSAGES: Target = Target {
             | check_canonical::<rollup::SimulateEntries>(bytes)
             | check_canonical::<sequencer::AnnounceUpload>(bytes)
             | check_canonical::<snapshot::ManifestResponse>(bytes)
+            | check_canonical::<HashedReceipts>(bytes)
+            | check_canonical::<Vec<EncodedBlock>>(bytes)
             | codec::decode::<Handover>(bytes).is_ok_and(|handover| handover.header.decode_next_epoch().is_some())
             | codec::decode::<log::CompressedBlockMessage>(bytes).is_ok_and(|message| message.0.decompress_bytes(1 << 20).is_ok())
     },

@@ -9,6 +9,7 @@ mod decoders;
 mod files;
 mod proofs;
 mod snapshots;
+mod tracing;
 mod transitions;
 
 /// A check of arbitrary bytes, and valid inputs from which mutation starts.
@@ -19,7 +20,7 @@ struct Target {
     list_seeds: fn() -> Vec<Vec<u8>>,
 }
 
-const TARGETS: [Target; 21] = [
+const TARGETS: [Target; 23] = [
     decoders::WIRE_MESSAGES,
     decoders::TRANSACTIONS,
     decoders::ALLOCATIONS,
@@ -41,6 +42,8 @@ const TARGETS: [Target; 21] = [
     files::BALANCE_FILES,
     files::TABLES,
     transitions::SIMULATED_ROUTES,
+    tracing::TRACED_CALLS,
+    tracing::SIMULATED_BLOCKS,
 ];
 
 #[cfg(feature = "libfuzzer")]

@@ -31,8 +31,8 @@ pub static NETWORK: LazyLock<TestNetwork> = LazyLock::new(|| {
     }
     network
 });
-static SETTLEMENT: LazyLock<Settlement> = LazyLock::new(|| Settlement::from_genesis(&NETWORK.genesis).unwrap());
-static STATES: LazyLock<[ChainState; 2]> = LazyLock::new(|| {
+pub static SETTLEMENT: LazyLock<Settlement> = LazyLock::new(|| Settlement::from_genesis(&NETWORK.genesis).unwrap());
+pub static STATES: LazyLock<[ChainState; 2]> = LazyLock::new(|| {
     [LEDGER, ROLLUP].map(|chain| {
         ChainState::from_genesis(NETWORK.id(), SETTLEMENT.registry(), chain, &create_allocation()).unwrap()
     })
