@@ -14,8 +14,8 @@ import {
   publicActions,
   zeroAddress,
 } from "viem";
-import type { Address, Hex } from "viem";
-import { privateKeyToAccount } from "viem/accounts";
+import type { Account, Address, Hex } from "viem";
+import { nonceManager, privateKeyToAccount } from "viem/accounts";
 import { gatewayAbi, gatewayAddress, getChain } from "../../src/index.js";
 import { repositoryRoot, type DevnetFile } from "./devnet.js";
 import { postJson } from "./rpc.js";
@@ -63,7 +63,7 @@ export async function recordWallet(network: DevnetFile) {
     return client.extend(publicActions);
   };
   async function recordPayment(
-    request: { to: Address; value?: bigint; data?: Hex; gas?: bigint },
+    request: { account?: Account; to: Address; value?: bigint; data?: Hex; gas?: bigint },
     answers: Replacements = {},
   ) {
     [exchanges, replacements] = [[], answers];
@@ -85,6 +85,7 @@ export async function recordWallet(network: DevnetFile) {
     data: encodeFunctionData({ abi: gatewayAbi, functionName: "send", args }),
   } as const;
   const [transfer, token] = [{ to: recipient, value: 5n }, network.assets[1].address];
+  const managedTransfer = { ...transfer, account: { ...account, nonceManager } };
   const overloaded = { error: { code: -32005, message: "overloaded" } };
   try {
     const payments = {
@@ -94,6 +95,8 @@ export async function recordWallet(network: DevnetFile) {
       crossRollup: await recordPayment(send),
       refusedFill: await recordPayment(transfer, { eth_fillTransaction: Array(4).fill(overloaded) }),
       lateReceipt: await recordPayment(transfer, { eth_getTransactionReceipt: [{ result: null }] }),
+      nonceManager: await recordPayment(managedTransfer),
+      nonceManagerRefusedFill: await recordPayment(managedTransfer, { eth_fillTransaction: Array(4).fill(overloaded) }),
     };
     return { sender: account.address, headerNames, payments };
   } finally {

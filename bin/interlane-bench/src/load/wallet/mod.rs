@@ -5,8 +5,8 @@
 
 mod activity;
 mod http;
+mod nonce_manager;
 mod payment;
-mod preparations;
 mod protocol;
 mod session;
 #[cfg(test)]

@@ -13,6 +13,7 @@ use serde::Deserialize;
 use serde::de::IgnoredAny;
 use tokio::time::{Instant, sleep, sleep_until};
 
+use super::nonce_manager::NonceRequest;
 use super::protocol::Payment;
 use super::session::{CallError, JsonRpcError, Session};
 use crate::load::polling::{Poll, PollResponse, PolledStatus, PolledStep};
@@ -67,8 +68,8 @@ impl Receipt {
 impl Session<'_> {
     /// Makes the calls that precede the signature of `payment`, and returns whether they have succeeded.
     /// A revert after the deadline is permanent, so it is reported as a refusal, which frees the payment's nonce.
-    pub async fn prepare_payment(self, payment: &Payment) -> bool {
-        let Err(error) = self.prepare_transaction(payment).await else { return true };
+    pub async fn prepare_payment(self, payment: &Payment, nonce_request: Option<NonceRequest>) -> bool {
+        let Err(error) = self.prepare_transaction(payment, nonce_request).await else { return true };
         self.environment.count_event("wallet_preparations_failed");
         if let CallError::Refused(JsonRpcError { code, message }) = error
             && code == ErrorCode::ExecutionReverted as i32
@@ -134,7 +135,11 @@ impl Session<'_> {
     }
 
     /// Asks for the nonce, the fees and the gas limit. The answers are not used, because `payment` is signed already.
-    async fn prepare_transaction(self, payment: &Payment) -> Result<(), CallError> {
+    async fn prepare_transaction(
+        self,
+        payment: &Payment,
+        nonce_request: Option<NonceRequest>,
+    ) -> Result<(), CallError> {
         let chain_id = self.environment.get_chain_id(self.origin.chain);
         let decoded = UnrecoveredTransaction::decode(payment.transaction.0.clone(), chain_id);
         let decoded = decoded.expect("the runner signs valid operations");
@@ -149,13 +154,29 @@ impl Session<'_> {
         if payment.has_gas_limit {
             fields += &format!(r#","gas":"{:#x}""#, transaction.gas_limit());
         }
-        match self.read::<IgnoredAny>("eth_fillTransaction", &format!("{{{fields}}}")).await {
+        let mut nonce_field = String::new();
+        if let Some(request) = &nonce_request {
+            // Boxed, because most wallets have no nonce manager and every task would carry its size.
+            if !*Box::pin(request.get_or_init(async || self.read_pending_nonce().await.is_ok())).await {
+                return Err(CallError::Unanswered);
+            }
+            nonce_field = format!(r#","nonce":"{:#x}""#, transaction.nonce());
+        }
+        let needs_nonce = nonce_request.is_none();
+        match self.read::<IgnoredAny>("eth_fillTransaction", &format!("{{{fields}{nonce_field}}}")).await {
             Ok(_) => Ok(()),
             Err(CallError::Refused(refusal)) if refusal.code == ErrorCode::ExecutionReverted as i32 => {
                 Err(CallError::Refused(refusal))
             }
-            Err(_) => Box::pin(self.prepare_without_fill(transaction, &fields, payment.has_gas_limit)).await,
+            Err(_) => {
+                Box::pin(self.prepare_without_fill(transaction, &fields, payment.has_gas_limit, needs_nonce)).await
+            }
         }
+    }
+
+    async fn read_pending_nonce(self) -> Result<(), CallError> {
+        let parameters = format!(r#""{:#x}","pending""#, self.origin.wallet);
+        self.read::<IgnoredAny>("eth_getTransactionCount", &parameters).await.map(drop)
     }
 
     async fn prepare_without_fill(
@@ -163,10 +184,10 @@ impl Session<'_> {
         transaction: &alloy_consensus::TxEnvelope,
         fields: &str,
         has_gas_limit: bool,
+        needs_nonce: bool,
     ) -> Result<(), CallError> {
-        let sender = format!(r#""{:#x}","pending""#, self.origin.wallet);
         tokio::try_join!(
-            self.read::<IgnoredAny>("eth_getTransactionCount", &sender),
+            async { if needs_nonce { self.read_pending_nonce().await } else { Ok(()) } },
             self.read::<IgnoredAny>("eth_getBlockByNumber", r#""latest",false"#),
             self.read::<IgnoredAny>("eth_maxPriorityFeePerGas", ""),
         )?;

@@ -47,7 +47,7 @@ pub struct Origin {
     pub endpoint_offset: usize,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct Payment {
     pub operation_index: usize,
     pub transaction: alloy_primitives::Bytes,

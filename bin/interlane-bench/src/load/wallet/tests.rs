@@ -11,6 +11,7 @@ use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::{TcpListener, TcpStream};
 
 use super::http::MIN_IDLE_DURATION;
+use super::nonce_manager::NonceRequest;
 use super::protocol::{Origin, Payment, Setup};
 use super::session::{Environment, Session};
 use crate::load::polling::PolledStatus;
@@ -108,7 +109,8 @@ async fn a_wallet_makes_the_requests_of_viem() {
             deadline_us: None,
         };
         let pay = async |environment: &Environment| {
-            assert!(open_session(environment, wallet).prepare_payment(&payment).await);
+            let nonce_request = name.starts_with("nonceManager").then(NonceRequest::default);
+            assert!(open_session(environment, wallet).prepare_payment(&payment, nonce_request).await);
             assert!(open_session(environment, wallet).send_payment(&payment).await);
             open_session(environment, wallet).follow_payment(&payment).await;
             let statuses = environment.take_report().responses.into_iter().map(|(_, response, _)| response.status);
@@ -117,6 +119,22 @@ async fn a_wallet_makes_the_requests_of_viem() {
         };
         assert_eq!(json!(replay_exchanges(exchanges, 16, pay).await.header_names), recording["headerNames"]);
     }
+}
+
+#[tokio::test]
+async fn concurrent_payments_share_one_request_for_the_nonce() {
+    let recording: Value = serde_json::from_str(include_str!("viem-recording.json")).unwrap();
+    let wallet = serde_json::from_value(recording["sender"].clone()).unwrap();
+    let [nonce, fill, submission] = [0, 1, 2].map(|index| recording["payments"]["nonceManager"][index].clone());
+    let (operation_index, destinations, has_gas_limit, deadline_us) = Default::default();
+    let transaction = serde_json::from_value(submission["params"][0].clone()).unwrap();
+    let payment = Payment { operation_index, transaction, destinations, has_gas_limit, deadline_us };
+    let prepare_payments = async |environment: &Environment| {
+        let request = NonceRequest::default();
+        let prepare_payment = || open_session(environment, wallet).prepare_payment(&payment, Some(request.clone()));
+        assert_eq!(tokio::join!(prepare_payment(), prepare_payment()), (true, true));
+    };
+    replay_exchanges(&[nonce, fill.clone(), fill], 16, prepare_payments).await;
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ use tokio::io::BufReader;
 use tokio::net::UnixStream;
 use tokio::task::{AbortHandle, LocalSet, spawn_local};
 
-use super::preparations::Preparations;
+use super::nonce_manager::NonceManagers;
 use super::protocol::{Command, Origin, Payment, Setup};
 use super::session::{Environment, Session};
 use crate::framing::Framed;
@@ -39,7 +39,7 @@ async fn serve_dispatcher(socket: UnixStream) -> Result<()> {
         environment: Environment::new(&setup)?,
         followers: RefCell::default(),
         unsigned: RefCell::default(),
-        preparing: RefCell::default(),
+        nonce_managers: RefCell::default(),
     });
     // Without a free descriptor, commands wait here and not in tasks, which are far larger. The schedule bounds them.
     let (queue_sender, mut queue) = tokio::sync::mpsc::unbounded_channel();
@@ -79,7 +79,7 @@ struct Worker {
     followers: RefCell<HashMap<usize, AbortHandle>>,
     /// The operation indexes of the payments whose preparation has failed.
     unsigned: RefCell<HashSet<usize>>,
-    preparing: RefCell<Preparations>,
+    nonce_managers: RefCell<NonceManagers>,
 }
 
 impl Worker {
@@ -92,9 +92,7 @@ impl Worker {
             }
             Command::Pay(origin, payment) => {
                 spawn_local(async move {
-                    if let Some((origin, payment)) = worker.sign_payment(origin, payment).await
-                        && worker.open_session(origin).send_payment(&payment).await
-                    {
+                    if worker.submit_payment(origin, &payment).await {
                         worker.start_follower(origin, payment);
                     }
                 });
@@ -103,27 +101,26 @@ impl Worker {
         }
     }
 
-    /// Returns the attempt that has signed bytes to send, if any. Its retry interval starts then.
-    ///
-    /// A wallet has no nonce until its preparation ends. So of a sender's concurrent payments, whichever preparation ends
-    /// first signs the lowest nonce.
-    async fn sign_payment(&self, origin: Origin, payment: Payment) -> Option<(Origin, Payment)> {
-        let index = payment.operation_index;
-        let (is_signed, (origin, payment)) = if origin.endpoint_offset > 0 && !self.unsigned.borrow_mut().remove(&index)
-        {
+    /// Prepares `payment` unless an earlier attempt has, and sends it. Returns whether a node may have it.
+    async fn submit_payment(&self, origin: Origin, payment: &Payment) -> bool {
+        let (session, index, sender) =
+            (self.open_session(origin), payment.operation_index, (origin.chain, origin.wallet));
+        let start_retry_interval =
+            || self.environment.report.borrow_mut().attempts.push((index, origin.endpoint_offset));
+        if origin.endpoint_offset > 0 && !self.unsigned.borrow_mut().remove(&index) {
             self.environment.count_event("wallet_resends");
-            (true, (origin, payment))
-        } else {
-            let key = (origin.chain, origin.wallet);
-            self.preparing.borrow_mut().insert_attempt(key, (origin, payment.clone()));
-            let is_signed = self.open_session(origin).prepare_payment(&payment).await;
-            (is_signed, self.preparing.borrow_mut().take_attempt(key, (!is_signed).then_some(index)))
-        };
-        self.environment.report.borrow_mut().attempts.push((payment.operation_index, origin.endpoint_offset));
-        if !is_signed {
-            self.unsigned.borrow_mut().insert(payment.operation_index);
+            start_retry_interval();
+            return session.send_payment(payment).await;
         }
-        is_signed.then_some((origin, payment))
+        let nonce_request = self.nonce_managers.borrow_mut().start_payment(sender);
+        let is_signed = session.prepare_payment(payment, nonce_request).await;
+        start_retry_interval();
+        if !is_signed {
+            self.unsigned.borrow_mut().insert(index);
+        }
+        let is_sent = is_signed && session.send_payment(payment).await;
+        self.nonce_managers.borrow_mut().finish_payment(sender);
+        is_sent
     }
 
     /// An earlier attempt may be waiting for a hung endpoint, so the new one takes its place.
