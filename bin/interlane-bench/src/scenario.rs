@@ -38,7 +38,7 @@ pub struct Scenario<'a> {
     pub history: HistoryPlan,
     pub zones: Vec<ClientZone>,
     pub record: RecordFile,
-    wallets: &'a Arc<Wallets>,
+    pub wallets: &'a Arc<Wallets>,
 }
 
 impl<'a> Scenario<'a> {

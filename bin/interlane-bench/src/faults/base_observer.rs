@@ -71,6 +71,11 @@ impl BaseObserver {
         self.state.borrow().0.clone()
     }
 
+    /// Returns the validators of the newest epoch.
+    pub fn get_validators(&self) -> Vec<NodeId> {
+        self.client.get_validators()
+    }
+
     /// Returns the finality times up to now. The observer may be behind a node, so it first waits for a newer header.
     pub async fn fetch_finality_times(&self) -> FinalityTimes {
         let (mut state, now_ms) = (self.state.clone(), read_unix_time_ms());

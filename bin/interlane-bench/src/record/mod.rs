@@ -5,7 +5,7 @@ mod file;
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-pub use file::RecordFile;
+pub use file::{ChunkFile, RecordFile};
 use interlane_primitives::{ChainIndex, Hash, MessageId};
 use serde::Serialize;
 

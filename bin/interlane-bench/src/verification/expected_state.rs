@@ -4,13 +4,16 @@ use std::fmt;
 use std::hash::BuildHasher;
 
 use anyhow::Result;
+use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use interlane_primitives::{Address, AssetIndex, ChainIndex};
+use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::contract::iter_written_slots;
 use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
-use crate::record::{Invariant, OperationRecord, OperationStatus, RecordFile};
+use crate::record::{ChunkFile, Invariant, OperationRecord, OperationStatus, RecordFile};
+use crate::scenario::Scenario;
 use crate::schedule::{Operation, OperationKind, Recipient};
 use crate::signing::INVALID_RECIPIENT;
 use crate::swaps::market::QUOTE_TOKEN;
@@ -21,7 +24,7 @@ use crate::workload::Workload;
 const OPERATIONS_PER_PARTITION: usize = 16_000_000;
 
 /// One value of a chain's state.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub enum StateKey {
     Balance { holder: Address, asset: AssetIndex },
     Storage { contract: Address, slot: u16 },
@@ -48,7 +51,7 @@ impl fmt::Display for StateKey {
 }
 
 /// Every value that an operation could have changed, by chain index. It is `None` if that operation has no outcome.
-pub type ExpectedState = Vec<HashMap<StateKey, Option<i128>>>;
+pub type ExpectedState = Vec<Vec<(StateKey, Option<i128>)>>;
 
 /// One of `count` disjoint sets that hold all keys.
 #[derive(Clone, Copy)]
@@ -101,7 +104,25 @@ pub fn compute_expected_state(
             operations.into_iter().for_each(|entry| model.apply_operation(entry));
         });
     }
-    Ok(models.into_iter().map(|model| model.values).collect())
+    Ok(models.into_iter().map(|model| Vec::from_iter(model.values)).collect())
+}
+
+/// Computes `partitions` on another thread, which stores them on disk. The returned iterator waits for that thread.
+pub fn spawn_expected_states(
+    scenario: &Scenario<'_>,
+    partitions: Vec<Partition>,
+) -> impl Iterator<Item = Result<ExpectedState>> + use<> {
+    let (workload, wallets) = (scenario.workload.clone(), scenario.wallets.clone());
+    let (history, record) = (scenario.history.clone(), scenario.record.clone());
+    let thread = std::thread::spawn(move || {
+        let states = ChunkFile::<ExpectedState>::default();
+        for partition in partitions {
+            states.append_chunk(&compute_expected_state(&workload, &wallets, &history, &record, partition)?)?;
+        }
+        anyhow::Ok(states.iter_chunks())
+    });
+    let states = std::iter::once_with(|| thread.join().unwrap_or_else(|payload| std::panic::resume_unwind(payload)));
+    states.flatten_ok().map(Result::flatten)
 }
 
 /// The values of `chain`. Changes to other chains are ignored.

@@ -15,7 +15,7 @@ use interlane_audit::AuditConfig;
 pub use replay::AuditSummary;
 
 use self::comparison::RecordIndex;
-use self::expected_state::{Partition, compute_expected_state};
+use self::expected_state::{Partition, compute_expected_state, spawn_expected_states};
 use self::finality::FinalityComparison;
 use crate::faults::BaseObserver;
 use crate::report::Measurements;
@@ -40,16 +40,20 @@ pub async fn verify_run(
         totals.violations.merge(outcomes::check_outcomes(signer, *origin_unix_ms, &chunk.operations));
         index.add_chunk(chunk, signer);
     }
-    let mut expected_parts = Partition::iter_partitions(index.operation_count)
-        .map(|partition| compute_expected_state(workload, signer.wallets, history, record, partition));
-    let sample = expected_parts.next().expect("there is at least one partition")?;
+    let mut partitions = Partition::iter_partitions(index.operation_count);
+    let first_partition = partitions.next().expect("there is at least one partition");
+    let sample = compute_expected_state(workload, signer.wallets, history, record, first_partition)?;
+    let former_urls = replicas::list_former_validator_urls(signer.network, &base.get_validators());
     measurements
-        .unresponsive
-        .extend(replicas::check_replicas(chains, signer, &sample, &index.last_blocks, totals).await);
+        .notes
+        .extend(former_urls.iter().map(|url| format!("{url} was not compared: its validator was removed")));
+    let unresponsive =
+        replicas::check_replicas(chains, &former_urls, signer, &sample, &index.last_blocks, totals).await;
+    measurements.unresponsive.extend(unresponsive);
     if let Some(config) = audit {
         eprintln!("replaying the finalized log");
         let finality = FinalityComparison::new(base.fetch_finality_times().await, *origin_unix_ms + clock_error_ms);
-        let expected_parts = [Ok(sample)].into_iter().chain(expected_parts);
+        let expected_parts = [Ok(sample)].into_iter().chain(spawn_expected_states(scenario, partitions.collect()));
         match replay::audit_record(
             scenario,
             config,

@@ -166,7 +166,7 @@ async fn replay_log(
             compare_state(replayer, scenario.signer.get_chain_id(ChainIndex(index as u16)), values)
         });
         chains.collect::<Vec<_>>().into_iter().for_each(|found| violations.merge(found));
-        let iter_values = || expected.iter().flat_map(HashMap::values);
+        let iter_values = || expected.iter().flatten().map(|(_, value)| value);
         compared_value_count += iter_values().filter(|value| value.is_some()).count();
         skipped_value_count += iter_values().filter(|value| value.is_none()).count();
     }
@@ -184,10 +184,10 @@ async fn replay_log(
     })
 }
 
-fn compare_state(replayer: &Replayer, chain: ChainId, values: &HashMap<StateKey, Option<i128>>) -> Violations {
+fn compare_state(replayer: &Replayer, chain: ChainId, values: &[(StateKey, Option<i128>)]) -> Violations {
     let state = replayer.get_state(chain).expect("the replay covers every chain of the genesis");
     let mut violations = Violations::default();
-    for (&key, expected) in values.iter().filter_map(|(key, value)| Some((key, (*value)?))) {
+    for (key, expected) in values.iter().filter_map(|&(key, value)| Some((key, value?))) {
         let actual = match key {
             StateKey::Balance { holder, asset } => U256::from(state.get_balance(asset, holder)),
             StateKey::Storage { contract, slot } => state.get_storage(contract, U256::from(slot)).into(),

@@ -9,8 +9,8 @@ use anyhow::{Result, ensure};
 use foldhash::HashMap;
 use futures::{FutureExt, StreamExt};
 use interlane_execution::abi::IERC20;
-use interlane_primitives::{AssetIndex, ChainIndex, Hash};
-use interlane_rpc_types::{ErrorCode, NodeStatus};
+use interlane_primitives::{AssetIndex, ChainIndex, Hash, NodeId};
+use interlane_rpc_types::{ErrorCode, NetworkFile, NodeStatus};
 use jsonrpsee::core::ClientError;
 use jsonrpsee::core::client::ClientT;
 use jsonrpsee::core::params::ArrayParams;
@@ -29,9 +29,17 @@ const MAX_CONCURRENT_ENDPOINTS: usize = 64;
 const ENDPOINT_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
+/// Returns the ledger's endpoints of the genesis's validators that are not among `validators`. Those may have stopped.
+pub fn list_former_validator_urls<'a>(network: &'a NetworkFile, validators: &[NodeId]) -> Vec<&'a String> {
+    let ledger = &network.genesis.registry.chains[0];
+    let endpoints = ledger.operators.iter().chain(&ledger.verifiers).zip(&network.base.rpc_urls);
+    endpoints.filter(|(node, _)| !validators.contains(node)).map(|(_, url)| url).collect()
+}
+
 /// Adds each difference to the violations of `totals`, and describes each endpoint that did not answer in time.
 pub async fn check_replicas(
     chains: &[Arc<ChainEndpoints>],
+    skipped_urls: &[&String],
     signer: &Signer<'_>,
     expected: &ExpectedState,
     last_blocks: &HashMap<ChainIndex, BlockRecord>,
@@ -41,11 +49,12 @@ pub async fn check_replicas(
         let block = last_blocks.get(&ChainIndex(chain_index as u16)).copied();
         let values = expected[chain_index]
             .iter()
-            .filter_map(|(&key, &value)| Some((key, value?)))
+            .filter_map(|&(key, value)| Some((key, value?)))
             .take(SAMPLE_COUNT / chains.len());
         chains[chain_index]
             .urls
             .iter()
+            .filter(|url| !skipped_urls.contains(url))
             .map(move |url| check_endpoint(url, signer, block, values.clone()).map(move |result| (url, result)))
     });
     let mut results = futures::stream::iter(checks).buffer_unordered(MAX_CONCURRENT_ENDPOINTS);

@@ -7,7 +7,7 @@ use super::comparison::{RecordComparison, RecordIndex};
 use super::expected_state::{Partition, StateKey, compute_expected_state};
 use super::finality::{FinalityComparison, FinalityTimes};
 use super::outcomes::check_outcomes;
-use super::replicas::check_replicas;
+use super::replicas::{check_replicas, list_former_validator_urls};
 use crate::fixture::{create_network_file, create_payment, create_record, load_workload, resolve_operation};
 use crate::load::endpoints::ChainEndpoints;
 use crate::load::history::HistoryPlan;
@@ -183,8 +183,24 @@ async fn an_endpoint_that_never_responds_is_listed_even_if_its_chain_was_idle() 
     let url = format!("http://{}", listener.local_addr().unwrap());
     let chains =
         [ChainEndpoints::new(ChainIndex(0), signer.get_chain_id(ChainIndex(0)), std::slice::from_ref(&url)).into()];
-    let uncompared =
-        check_replicas(&chains, &signer, &vec![Default::default()], &Default::default(), &mut ClientTotals::default())
-            .await;
+    let uncompared = check_replicas(
+        &chains,
+        &[],
+        &signer,
+        &vec![Default::default()],
+        &Default::default(),
+        &mut ClientTotals::default(),
+    )
+    .await;
     assert!(matches!(&uncompared[..], [description] if description.contains(&url)), "{uncompared:?}");
+}
+
+#[test]
+fn only_the_endpoint_of_a_removed_validator_is_exempt() {
+    let mut network = create_network_file(&load_workload("smoke", &[]).unwrap());
+    network.base.rpc_urls.push("http://127.0.0.1:1/new-validator".into());
+    let mut validators = network.genesis.registry.chains[0].verifiers.clone();
+    assert!(list_former_validator_urls(&network, &validators).is_empty());
+    validators.remove(1);
+    assert_eq!(list_former_validator_urls(&network, &validators), [&network.base.rpc_urls[1]]);
 }
