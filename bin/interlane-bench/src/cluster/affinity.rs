@@ -34,22 +34,23 @@ pub fn limit_cores(pids: &[u32], core_count: Option<usize>) -> Result<()> {
 
 #[cfg(test)]
 mod tests {
+    use procfs_core::FromRead;
+    use procfs_core::process::Status;
+
     use super::*;
 
     #[test]
     fn process_is_confined_and_released() {
         let mut child = std::process::Command::new("sleep").arg("60").spawn().unwrap();
-        let read_cores = |pid: u32| {
-            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-            status.lines().find_map(|line| line.strip_prefix("Cpus_allowed_list:")).unwrap().trim().to_owned()
-        };
+        let read_cores =
+            |pid: u32| Status::from_file(format!("/proc/{pid}/status")).unwrap().cpus_allowed_list.unwrap();
         let all_cores = read_cores(child.id());
         limit_cores(&[child.id()], Some(1)).unwrap();
         let confined_cores = read_cores(child.id());
         limit_cores(&[child.id()], None).unwrap();
         let released_cores = read_cores(child.id());
         child.kill().and_then(|()| child.wait()).unwrap();
-        assert!(confined_cores.parse::<usize>().is_ok(), "the cores are {confined_cores}");
+        assert!(matches!(confined_cores[..], [(first, last)] if first == last), "the cores are {confined_cores:?}");
         assert_eq!(released_cores, all_cores);
     }
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use interlane_rpc_types::Role;
+use procfs_core::process::{Io, Stat, Status};
+use procfs_core::{CpuTime, ExplicitSystemInfo, FromRead, FromReadSI, KernelStats};
 use serde::Serialize;
 
 use crate::links::PROXY_THREAD_NAME;
 
 /// `USER_HZ`, the unit of times in `/proc`.
-const CLOCK_TICKS_PER_SECOND: f64 = 100.0;
+const CLOCK_TICKS_PER_SECOND: u64 = 100;
 const BYTES_PER_GIB: f64 = (1u64 << 30) as f64;
 
 /// The cumulative CPU time and the current anonymous and shared memory of one or more processes.
@@ -110,35 +112,33 @@ impl ResourceLog {
 
 /// Reads the usage of the process `pid`.
 pub fn read_usage(pid: u32) -> Option<Usage> {
-    let cpu_s = parse_cpu_s(&std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?)?;
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
-    let sizes = status.lines().filter(|line| line.starts_with("RssAnon:") || line.starts_with("RssShmem:"));
-    let memory_kib: u64 = sizes.filter_map(|line| line.split_whitespace().nth(1)?.parse::<u64>().ok()).sum();
-    Some(Usage { cpu_s, memory_bytes: memory_kib * 1024 })
+    let stat = Stat::from_file(format!("/proc/{pid}/stat")).ok()?;
+    let status = Status::from_file(format!("/proc/{pid}/status")).ok()?;
+    let memory_kib = status.rssanon.unwrap_or(0) + status.rssshmem.unwrap_or(0);
+    Some(Usage { cpu_s: to_seconds(stat.utime + stat.stime), memory_bytes: memory_kib * 1024 })
 }
 
 fn read_proxy_cpu_s() -> f64 {
     let threads = std::fs::read_dir("/proc/self/task").into_iter().flatten().flatten();
-    let stats = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("stat")).ok());
-    stats.filter(|stat| stat.contains(PROXY_THREAD_NAME)).filter_map(|stat| parse_cpu_s(&stat)).sum()
-}
-
-fn parse_cpu_s(stat: &str) -> Option<f64> {
-    // `utime` and `stime` are fields 14 and 15. Field 2, the parenthesized name, can contain spaces.
-    Some(sum_clock_ticks(stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2)))
+    let stats = threads.filter_map(|thread| Stat::from_file(thread.path().join("stat")).ok());
+    to_seconds(stats.filter(|stat| stat.comm == PROXY_THREAD_NAME).map(|stat| stat.utime + stat.stime).sum())
 }
 
 /// Returns how many bytes the process `pid` has read from a disk, not from the page cache.
 pub fn read_disk_bytes(pid: u32) -> Option<u64> {
-    let text = std::fs::read_to_string(format!("/proc/{pid}/io")).ok()?;
-    text.lines().find_map(|line| line.strip_prefix("read_bytes: "))?.parse().ok()
+    Some(Io::from_file(format!("/proc/{pid}/io")).ok()?.read_bytes)
 }
 
 /// Returns the machine's user, nice and system time.
 fn read_machine_cpu_s() -> Option<f64> {
-    Some(sum_clock_ticks(std::fs::read_to_string("/proc/stat").ok()?.split_whitespace().skip(1).take(3)))
+    // The parser of `/proc/stat` reads only `ticks_per_second`.
+    let (boot_time_secs, page_size, is_little_endian) = Default::default();
+    let system_info =
+        ExplicitSystemInfo { ticks_per_second: CLOCK_TICKS_PER_SECOND, boot_time_secs, page_size, is_little_endian };
+    let CpuTime { user, nice, system, .. } = KernelStats::from_file("/proc/stat", &system_info).ok()?.total;
+    Some(to_seconds(user + nice + system))
 }
 
-fn sum_clock_ticks<'a>(fields: impl Iterator<Item = &'a str>) -> f64 {
-    fields.filter_map(|field| field.parse::<f64>().ok()).sum::<f64>() / CLOCK_TICKS_PER_SECOND
+fn to_seconds(tick_count: u64) -> f64 {
+    tick_count as f64 / CLOCK_TICKS_PER_SECOND as f64
 }

@@ -11,6 +11,7 @@ use serde::Serialize;
 
 use super::Cluster;
 use super::resources::read_disk_bytes;
+use super::telemetry::SeriesId;
 use crate::report::checks::{CheckResult, CheckStatus};
 use crate::report::statistics::Figure;
 use crate::workload::{Hardware, Level};
@@ -96,7 +97,8 @@ pub async fn enforce_state_limits(cluster: &Cluster, usage: &Mutex<StateUsage>) 
     let sample_memory = async {
         loop {
             let series = cluster.scrape_metrics().await;
-            let sizes_mib = series.iter().filter_map(|series| Some(series.get(MEMORY_GAUGE)? / BYTES_PER_MIB));
+            let sizes_mib =
+                series.iter().filter_map(|series| Some(series.get(&SeriesId::new(MEMORY_GAUGE))? / BYTES_PER_MIB));
             let peak_mib = usage.lock().peak_memory_mib;
             usage.lock().peak_memory_mib = sizes_mib.chain(peak_mib).reduce(f64::max);
             tokio::time::sleep(SCRAPE_INTERVAL).await;

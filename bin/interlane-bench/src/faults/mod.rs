@@ -121,10 +121,10 @@ impl FaultInjector<'_> {
         eprintln!("fault {} ended; its targets caught up in {catch_up_s} s", fault.name);
         report.catch_up_s = Some(catch_up_s);
 
-        report.effects = telemetry::sum_increases(&metrics_before, &self.cluster.scrape_metrics().await);
-        report
-            .effects
-            .retain(|series, _| series.contains("_total") && EFFECT_KEYWORDS.iter().any(|word| series.contains(word)));
+        let increases = telemetry::sum_increases(&metrics_before, &self.cluster.scrape_metrics().await);
+        let counters = increases.into_iter().filter(|(id, _)| id.metric.ends_with("_total"));
+        report.effects = counters.map(|(id, increase)| (id.to_string(), increase)).collect();
+        report.effects.retain(|series, _| EFFECT_KEYWORDS.iter().any(|word| series.contains(word)));
         let head = self.base.get_head();
         report.effects.insert("new_epochs".into(), head.epoch.number as f64 - head_before.epoch.number as f64);
         let dropped_block_count = (head.log_index - head.height) - (head_before.log_index - head_before.height);
