@@ -5,7 +5,11 @@
 Retention, certified snapshots, the archive, the continuous audit and validator changes were each tested alone, for minutes, on one machine.
 Do they hold together for an hour of the reference load, through faults? One machine cannot answer that: its nodes share a disk and a page cache, and it cannot drop one node's unsynced writes.
 
-A model ran and analysed it, **once**, with the default build of `b91e7d29`.
+A model ran and analysed it with the default build of `b91e7d29`. That run did not pass, and left three questions for a second one, on the same layout:
+
+1. With synchronized clocks, does the safety check count no violation at all?
+2. Does the busiest rollup now serve the overload, after half an hour of state growth?
+3. Does a node's memory level off if it runs for 45 minutes without a restart?
 
 ## Method
 

@@ -28,14 +28,35 @@ because longer batches are cheaper. So resends were the main loop, and the other
 |---|---|---|---|
 | The resend timer ran while a wallet waited for its nonce. A draining queue passes through a wait of 2 s, at which every payment is resent just after its send, so it stays there | The control above. A resend costs a connection, two requests and a second admission | Runner | The interval starts at the send |
 | Above 16,384 connections the runner closed every idle one, also between a send and its receipt request | 18,430 new connections a second for 9,117 payments, during the pause | Runner | A connection stays for 250 ms, and a busy wallet reuses any of its own |
-| The runner's nonces were fixed before the hold. A wallet that waited longer than its sender's next one opened a gap | See the next section | Runner | The first preparation to end takes the lowest nonce |
 | A null receipt makes viem download whole blocks. The node answered null at once behind any gap, and after 1 s of a stall | Without a fault, at 7,500 a second: 230 to 410 lookups and 50 to 100 blocks a second, against under 35 and 10 now. In the pause: 1,750 and 1,243, against 112 and 1 | Node | At most 20 early nulls a second for busy chains, and none for a gap after an unfinalized nonce |
 | The window followed the arrivals, which retries raise, and forgot a wallet after 250 ms | Fills passed at the offered rate throughout a collapse | Node | [It follows the finalized rate](signing-window.md) |
 | At its limit a node refused connections, and closed each after every answer. A wallet then tried every endpoint for every request | The table above | Node | A payment keeps its connection, and new ones wait in the listener's backlog |
 | Held wallets cause no load, so one connection thread got all of them, and then had to serve them alone | 757 to 1,363 unread sockets on that operator, beside idle cores. The window had 3,400 unsent payments and finalized 500 to 1,500 a second | Node | During a backlog all threads take turns |
 | Estimates ran at a low priority, and a busy sender's later nonces waited for each | Up to 334 refused fills a second | Node | Threads of their own at the normal priority. Its gain was not isolated |
 
-The first three are defects of the runner: no wallet resends on a timer that started before it signed, and viem and ethers do not resend at all. They were not the whole cause, as the results show.
+The first two are defects of the runner: no wallet resends on a timer that started before it signed, and viem and ethers do not resend at all. They were not the whole cause, as the results show.
+
+## A wrong change: nonces in the order of preparation
+
+A wallet that was held for longer than its sender's next one opened a nonce gap. We took that for a third defect of the runner, and gave a sender's lowest nonce to whichever preparation ended first.
+A model's review rejected it, and viem 2.58's source agrees. Without its `nonceManager`, concurrent payments get the same nonce. With it, `prepareTransactionRequest` consumes the nonce **at the call**, so real wallets do open those gaps.
+The source also showed that the runner had never made such a wallet's requests:
+
+| | Plain viem | With `nonceManager` |
+|---|---|---|
+| The nonce comes from | `eth_fillTransaction` | `eth_getTransactionCount`, one request for all calls that start before its answer |
+| The fill | Has no nonce | Carries the nonce |
+| The node holds the wallet for at most | 8 s | 2 s |
+
+| Option | Verdict |
+|---|---|
+| Only restore the call order | Busy senders would keep a hold of 8 s that no real one gets |
+| Give every wallet the manager | Exact, but most wallets have none, and it adds a fourth request to each payment |
+| **A sender has the manager from its first concurrent payment on** | Built. Both sequences are tested against a recording of viem |
+
+Two differences remain, because the bytes are signed before the run. The payment that the first concurrent one overtakes has asked without the manager. And a failed payment keeps its nonce for its retry, where viem releases it.
+
+**The results below were measured with the rejected order, which favours the node.** They are not figures of the current runner.
 
 ## The listener's backlog, and its first failure
 
