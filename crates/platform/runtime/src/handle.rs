@@ -215,6 +215,12 @@ impl Runtime {
         })
     }
 
+    /// Returns whether the process has recently had no idle core. A simulated one always counts as contended, so that
+    /// simulations cover the rules of overload.
+    pub fn is_cpu_contended(&self) -> bool {
+        !matches!(self.0.executor, Executor::Tokio { .. }) || job_pool::is_contended()
+    }
+
     /// Starts `job`, which may block on the disk or run for long, on a thread of its own, and returns its result.
     pub fn run_blocking<T, F>(&self, job: F) -> impl Future<Output = T> + Send + Unpin + 'static + use<T, F>
     where

@@ -7,17 +7,20 @@
 //! job, and later lowers its priority. A process cannot raise a priority again, so that thread ends with its job.
 
 use std::collections::VecDeque;
+use std::num::NonZeroUsize;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Condvar, Mutex};
 
+use crate::contention::ContentionMonitor;
 use crate::job_class::{LOWEST_NICENESS, NICENESS_LEVELS};
-use crate::priority::ThreadHandle;
+use crate::priority::{ThreadHandle, read_thread_cpu_time};
 
 /// A job that has run this long no longer keeps others from starting.
 const REPLACEMENT_DELAY: Duration = Duration::from_millis(30);
-/// A job that has run this long continues at the lowest priority.
+/// A job that has used this much CPU time continues at the lowest priority.
 const DEMOTION_DELAY: Duration = Duration::from_millis(250);
 const SUPERVISION_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -28,6 +31,8 @@ struct Worker {
     /// Set by the thread itself.
     thread: Option<ThreadHandle>,
     busy_since: Option<Instant>,
+    /// The CPU time of the thread at `busy_since`.
+    start_cpu_time: Duration,
     is_replaced: bool,
     is_demoted: bool,
 }
@@ -51,6 +56,7 @@ struct JobPool {
 struct Supervisor {
     pools: Vec<Arc<JobPool>>,
     thread: std::thread::Thread,
+    is_contended: Arc<AtomicBool>,
 }
 
 static THREAD_COUNT: OnceLock<usize> = OnceLock::new();
@@ -64,16 +70,20 @@ pub(crate) fn get_thread_count() -> usize {
 impl Supervisor {
     fn start(thread_count: usize) -> Self {
         let create_pool = |niceness| Arc::new(JobPool { niceness, thread_count, state: Mutex::default() });
-        let pools = Vec::from(NICENESS_LEVELS.map(create_pool));
-        let supervised = pools.clone();
+        let (pools, is_contended) = (Vec::from(NICENESS_LEVELS.map(create_pool)), Arc::<AtomicBool>::default());
+        let (supervised, contention_flag) = (pools.clone(), is_contended.clone());
         let supervise_pools = move || {
+            let mut monitor = ContentionMonitor::new(std::thread::available_parallelism().map_or(1, NonZeroUsize::get));
             loop {
                 std::thread::park_timeout(SUPERVISION_INTERVAL);
                 supervised.iter().for_each(JobPool::supervise_workers);
+                if let Some(is_contended) = monitor.measure_contention(Instant::now()) {
+                    contention_flag.store(is_contended, Ordering::Relaxed);
+                }
             }
         };
         let thread = std::thread::Builder::new().name("job-supervisor".into()).spawn(supervise_pools);
-        Self { pools, thread: thread.expect("cannot start the job supervisor").thread().clone() }
+        Self { pools, thread: thread.expect("cannot start the job supervisor").thread().clone(), is_contended }
     }
 
     fn push_job(&self, niceness: i32, job: Job) {
@@ -99,8 +109,11 @@ impl JobPool {
         for worker in &mut state.workers {
             let duration = worker.busy_since.map_or(Duration::ZERO, |since| now - since);
             // Under the lock the thread is still in its job, so its id is not reused.
-            if duration > DEMOTION_DELAY && !std::mem::replace(&mut worker.is_demoted, true) {
-                worker.thread.inspect(|thread| thread.set_niceness(LOWEST_NICENESS));
+            if let Some(thread) = worker.thread.filter(|_| duration > DEMOTION_DELAY && !worker.is_demoted)
+                && thread.read_cpu_time().is_none_or(|cpu_time| cpu_time > worker.start_cpu_time + DEMOTION_DELAY)
+            {
+                worker.is_demoted = true;
+                thread.set_niceness(LOWEST_NICENESS);
             }
             worker.is_replaced |= worker.is_demoted || (lacks_workers && duration > REPLACEMENT_DELAY);
         }
@@ -114,6 +127,7 @@ impl JobPool {
             id,
             thread: None,
             busy_since: None,
+            start_cpu_time: Duration::ZERO,
             is_replaced: false,
             is_demoted: false,
         }));
@@ -144,7 +158,10 @@ impl JobPool {
             let job = jobs.pop_front();
             (workers[index].thread, workers[index].busy_since) = (Some(thread), job.as_ref().map(|_| Instant::now()));
             match job {
-                Some(job) => parking_lot::MutexGuard::unlocked(&mut state, job),
+                Some(job) => {
+                    workers[index].start_cpu_time = read_thread_cpu_time();
+                    parking_lot::MutexGuard::unlocked(&mut state, job);
+                }
                 None => {
                     // A `parking_lot` condition variable has no spurious wake-ups, so no worker is listed twice.
                     state.idle.push(wakeup.clone());
@@ -158,6 +175,10 @@ impl JobPool {
 /// Runs `job` at the main thread's nice value plus `niceness`, which is one of [`NICENESS_LEVELS`].
 pub(crate) fn push_job(niceness: i32, job: Job) {
     SUPERVISOR.push_job(niceness, job);
+}
+
+pub(crate) fn is_contended() -> bool {
+    SUPERVISOR.is_contended.load(Ordering::Relaxed)
 }
 
 /// Starts the supervisor, whose priority is the highest that a job can have. Otherwise the first job starts it.

@@ -5,6 +5,7 @@
 
 mod batching;
 mod checksum;
+mod contention;
 mod dialing;
 mod directory;
 mod exit;

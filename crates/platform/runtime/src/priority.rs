@@ -78,6 +78,13 @@ impl ThreadHandle {
         Self(path.and_then(|path| Pid::from_raw(path.file_name()?.to_str()?.parse().ok()?)))
     }
 
+    /// Returns the CPU time that the thread has used, if the kernel states it.
+    pub fn read_cpu_time(self) -> Option<Duration> {
+        let statistics =
+            std::fs::read_to_string(format!("/proc/self/task/{}/schedstat", self.0?.as_raw_nonzero())).ok()?;
+        statistics.split(' ').next()?.parse().ok().map(Duration::from_nanos)
+    }
+
     /// Sets the thread's nice value to the main thread's plus `increment`.
     pub fn set_niceness(self, increment: i32) {
         if self.0.is_some()
@@ -90,11 +97,20 @@ impl ThreadHandle {
 }
 
 /// Returns the CPU time that the calling thread has used.
-#[allow(unsafe_code, reason = "std has no clock for a thread")]
 pub(crate) fn read_thread_cpu_time() -> Duration {
+    read_clock(libc::CLOCK_THREAD_CPUTIME_ID)
+}
+
+/// Returns the CPU time that all threads of the process have used.
+pub(crate) fn read_process_cpu_time() -> Duration {
+    read_clock(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
+#[allow(unsafe_code, reason = "std has no clock for CPU time")]
+fn read_clock(clock_id: libc::clockid_t) -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call only writes `time`, and leaves it unchanged on an error.
-    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut time) };
+    unsafe { libc::clock_gettime(clock_id, &mut time) };
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
