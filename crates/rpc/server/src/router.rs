@@ -40,7 +40,7 @@ impl Router {
         if !is_upgrade_request(&request) {
             http::answer_request(session, request).await
         } else if self.has_allowed_origin(&request) {
-            websocket::upgrade_connection(session, request, threads.select_websocket_executor())
+            websocket::upgrade_connection(session, request, threads)
         } else {
             http::describe_invalid_request(StatusCode::FORBIDDEN, "the request's origin is not in cors_origins")
         }

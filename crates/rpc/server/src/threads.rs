@@ -109,6 +109,8 @@ fn start_executor(meter: Arc<Mutex<LoadMeter>>) -> io::Result<Handle> {
 
 pub(crate) struct ConnectionThreads {
     pub executors: Vec<Handle>,
+    /// Runs the large messages of WebSockets. On the node's I/O threads, a flood of them would delay every chain.
+    pub batch_executor: Handle,
     meters: Vec<Arc<Mutex<LoadMeter>>>,
     /// The number of threads that get new connections, and until when that holds.
     active_count: Mutex<(usize, Instant)>,
@@ -122,7 +124,10 @@ impl ConnectionThreads {
         let now = Instant::now();
         let meters = Vec::from_iter((0..thread_count).map(|_| Arc::new(Mutex::new(LoadMeter::new(now)))));
         let executors = meters.iter().cloned().map(start_executor).collect::<io::Result<_>>()?;
-        Ok(Self { executors, meters, active_count: Mutex::new((1, now)), websocket_count: 0.into() })
+        let batch_executor =
+            Builder::new_multi_thread().worker_threads(thread_count).thread_name("batches").enable_all().build()?;
+        let batch_executor = Box::leak(Box::new(batch_executor)).handle().clone();
+        Ok(Self { executors, batch_executor, meters, active_count: Mutex::new((1, now)), websocket_count: 0.into() })
     }
 
     fn iter_loads(&self, now: Instant) -> impl Iterator<Item = f64> {
@@ -172,7 +177,11 @@ mod tests {
             meter.lock().set_busy(true, start + LOAD_INTERVAL.mul_f64(1.0 - load));
         }
         let (active_count, websocket_count) = (Mutex::new((1, start)), 0.into());
-        (ConnectionThreads { executors: Vec::new(), meters, active_count, websocket_count }, start + LOAD_INTERVAL)
+        let batch_executor = Builder::new_current_thread().build().unwrap().handle().clone();
+        (
+            ConnectionThreads { executors: Vec::new(), batch_executor, meters, active_count, websocket_count },
+            start + LOAD_INTERVAL,
+        )
     }
 
     #[test]

@@ -21,12 +21,15 @@ use crate::frames::{MessageReservations, TrackedStream};
 use crate::http::{HttpRequest, HttpResponse, describe_invalid_request};
 use crate::refusal::REFUSAL_TIMEOUT;
 use crate::session::{Notifications, Session};
+use crate::threads::ConnectionThreads;
 
 /// Calls of one connection that run at a time, apart from those that wait for a receipt or for an overloaded
 /// chain. Further requests stay in the socket, so that a short burst is not refused.
 const MAX_CONCURRENT_CALLS: usize = 256;
 /// Messages that wait for the socket. Their bytes count against the memory budget.
 const MAX_OUTGOING_MESSAGES: usize = 256;
+/// About 25 transactions.
+const MIN_LARGE_MESSAGE_BYTES: usize = 8 << 10;
 const MAX_PING_INTERVAL: Duration = Duration::from_secs(30);
 
 type Stream = BufReader<BufWriter<TrackedStream<TokioIo<Upgraded>>>>;
@@ -34,15 +37,16 @@ type Stream = BufReader<BufWriter<TrackedStream<TokioIo<Upgraded>>>>;
 type OutgoingMessage = (String, Vec<oneshot::Sender<()>>);
 type Outgoing = mpsc::Sender<OutgoingMessage>;
 
-/// Answers the handshake `request`, and serves the connection on `executor` once it is upgraded.
-pub(crate) fn upgrade_connection(session: Session, request: HttpRequest, executor: &Handle) -> HttpResponse {
+/// Answers the handshake `request`, and serves the connection on one of `threads` once it is upgraded.
+pub(crate) fn upgrade_connection(session: Session, request: HttpRequest, threads: &ConnectionThreads) -> HttpResponse {
     let mut handshake = Server::new();
     let response = match handshake.receive_request(&request) {
         Ok(response) => response.map(|()| Default::default()),
         Err(error) => return describe_invalid_request(StatusCode::BAD_REQUEST, format!("invalid handshake: {error}")),
     };
     session.peer.permit.record_upgrade();
-    executor.spawn(async move {
+    let batch_executor = threads.batch_executor.clone();
+    threads.select_websocket_executor().spawn(async move {
         let Ok(upgraded) = hyper::upgrade::on(request).await else { return };
         let config = session.chain.config();
         let max_bytes = config.max_request_bytes as usize;
@@ -59,7 +63,7 @@ pub(crate) fn upgrade_connection(session: Session, request: HttpRequest, executo
             () = state.close_request.notified() => Ok(()),
             () = eviction.cancelled() => Ok(()),
             result = write_messages(sender, queue, ping_interval, &call_permits) => result,
-            result = read_messages(session, receiver, reservations, outgoing, &call_permits) => result,
+            result = read_messages(session, receiver, reservations, outgoing, &call_permits, batch_executor) => result,
         };
         tracing::debug!(?result, "closed a WebSocket connection");
     });
@@ -105,6 +109,7 @@ async fn read_messages(
     mut reservations: MessageReservations,
     outgoing: Outgoing,
     call_permits: &Arc<Semaphore>,
+    batch_executor: Handle,
 ) -> Result<(), Error> {
     loop {
         let call_permit = call_permits.clone().acquire_owned().await.expect("the semaphore is never closed");
@@ -113,9 +118,14 @@ async fn read_messages(
             Ok(Incoming::Data(_)) => {
                 let reservation =
                     reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
+                let is_large = message.len() >= MIN_LARGE_MESSAGE_BYTES;
                 // One connection can carry more calls than its thread could answer.
                 let answer = answer_message(session.clone(), message, reservation, call_permit, outgoing.clone());
-                session.chain.node().runtime.spawn(answer);
+                if is_large {
+                    batch_executor.spawn(answer);
+                } else {
+                    session.chain.node().runtime.spawn(answer);
+                }
             }
             Ok(Incoming::Pong(_)) => {}
             Ok(Incoming::Closed(_)) => return Ok(()),
