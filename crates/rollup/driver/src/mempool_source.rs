@@ -34,6 +34,10 @@ impl NodeSource for NodeContext {
         let head = self.base.get_head();
         self.parameters.get_effective(&head.header).is_finality_stalled(&head.header)
     }
+
+    fn is_cpu_contended(&self) -> bool {
+        self.runtime.is_cpu_contended()
+    }
 }
 
 impl ChainSource for ChainTracker {

@@ -25,6 +25,9 @@ pub trait NodeSource: Send + Sync {
 
     /// Returns whether the base layer orders nothing until it has finalized a block.
     fn is_finality_stalled(&self) -> bool;
+
+    /// Returns whether the node has no idle core.
+    fn is_cpu_contended(&self) -> bool;
 }
 
 /// One chain's progress on the node.

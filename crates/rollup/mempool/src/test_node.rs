@@ -23,6 +23,7 @@ pub(crate) struct TestSource {
     state: ChainState,
     pub readiness: Mutex<Result<(), NotReady>>,
     pub commit_lag: Mutex<Duration>,
+    pub is_cpu_contended: Mutex<bool>,
     /// The finalized blocks from number 1 on.
     pub history: Mutex<Vec<Arc<ChainBlock>>>,
 }
@@ -46,6 +47,10 @@ impl NodeSource for TestSource {
 
     fn is_finality_stalled(&self) -> bool {
         true
+    }
+
+    fn is_cpu_contended(&self) -> bool {
+        *self.is_cpu_contended.lock()
     }
 }
 
@@ -124,8 +129,9 @@ pub(crate) fn run_configured_node(
     keys.genesis.registry.chains[1].genesis = allocation.compute_genesis().unwrap();
     let registry = Arc::new(keys.genesis.registry.clone());
     let state = ChainState::from_genesis(keys.id(), &registry, CHAIN, &allocation).unwrap();
-    let (commit_lag, history) = Default::default();
-    let source = Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())), commit_lag, history });
+    let (commit_lag, is_cpu_contended, history) = Default::default();
+    let source =
+        Arc::new(TestSource { registry, state, readiness: Mutex::new(Ok(())), commit_lag, is_cpu_contended, history });
     let (genesis, gap_timeout) = (Arc::new(keys.genesis.clone()), Duration::from_secs(180));
     let mut config = Config {
         genesis,

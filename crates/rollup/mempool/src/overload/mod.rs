@@ -45,6 +45,8 @@ const MIN_CHECK_BACKLOG: usize = 1_024;
 const PRIORITY_DIVISOR: usize = 16;
 /// The chain is throttled once its pool would take one execution thread this long. A burst drains faster without that.
 const MAX_UNTHROTTLED_BACKLOG: Duration = Duration::from_secs(2);
+/// That limit while the chain is flooded. Its retries then compete with its execution, and with the other chains.
+const MAX_FLOODED_BACKLOG: Duration = Duration::from_millis(250);
 /// See [`ChainPool::is_overloaded`].
 const OVERLOAD_WAIT: Duration = Duration::from_secs(1);
 /// The load is measured again for a request after this time.
@@ -140,7 +142,8 @@ impl ChainPool {
     /// Returns the chain's load, with the capacity that its recent commitments support.
     pub(crate) fn measure_load(&self, now: Instant) -> ChainLoad {
         let load = self.source.measure_load(now);
-        let max_gas = load.work_per_second * MAX_UNTHROTTLED_BACKLOG.as_secs_f64();
+        let max_backlog = if self.is_flooded() { MAX_FLOODED_BACKLOG } else { MAX_UNTHROTTLED_BACKLOG };
+        let max_gas = load.work_per_second * max_backlog.as_secs_f64();
         let queued_gas = self.lock_pool().get_queued_gas();
         let has_backlog = queued_gas as f64 > max_gas || self.overload.has_deferred();
         let mut lag = self.overload.lag.lock();
@@ -154,11 +157,11 @@ impl ChainPool {
         pool.has_recent_refusal(now) || pool.get_oldest_outgoing_time().is_some_and(|time| now > time + OVERLOAD_WAIT)
     }
 
-    /// Returns whether the chain's commitments are late, and it has recently refused transactions unchecked.
+    /// Returns whether the chain's commitments are late, no core is idle, and it has recently refused transactions unchecked.
     pub(crate) fn is_flooded(&self) -> bool {
         let now = self.context.runtime.now();
         let is_saturated = self.overload.lag.lock().is_saturated(now);
-        is_saturated && self.lock_pool().has_recent_refusal(now)
+        is_saturated && self.context.source.is_cpu_contended() && self.lock_pool().has_recent_refusal(now)
     }
 
     fn get_pressure(&self, now: Instant) -> Pressure {
@@ -171,8 +174,13 @@ impl ChainPool {
     }
 
     /// Returns whether checking the client's transactions takes CPU time that the chain needs, to no effect.
+    ///
+    /// A check on an idle core takes none. Refusing it would open the gaps that count as waste, and reject the retries
+    /// that close them (`journal/decisions/refusals-with-idle-cores.md`).
     fn is_wasteful(&self, client: ClientId, pressure: Pressure, now: Instant) -> bool {
-        pressure.is_saturated && self.overload.waste.lock().is_wasteful(client, now)
+        pressure.is_saturated
+            && self.context.source.is_cpu_contended()
+            && self.overload.waste.lock().is_wasteful(client, now)
     }
 
     fn has_client_backlog(&self, SubmitOptions { client, allows_deferral, .. }: SubmitOptions, now: Instant) -> bool {

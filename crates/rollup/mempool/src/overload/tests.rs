@@ -56,13 +56,14 @@ impl TestNode {
         assert!(results.iter().all(Result::is_ok));
     }
 
-    /// Admits gapped transactions of wallet 0, and then saturates the chain. Returns the options of their client.
+    /// Admits gapped transactions of wallet 0, and then saturates the chain and the CPU. Returns the options of their client.
     async fn create_waste(&self) -> SubmitOptions {
         let options = create_options(0, false);
         for chunk in sign_transfers(0, 1..20_001).chunks(1_000) {
             assert!(self.chain.submit_for_client(chunk, options).await.iter().all(Result::is_ok));
         }
         *self.source.commit_lag.lock() = Duration::from_secs(1);
+        *self.source.is_cpu_contended.lock() = true;
         self.sleep_ms(20).await;
         options
     }
@@ -222,6 +223,46 @@ fn a_chain_is_flooded_only_while_it_is_saturated_and_refuses() {
         node.sleep_ms(2_100).await;
         assert!(!node.chain.is_flooded());
     });
+}
+
+#[test]
+fn refusals_end_once_a_core_is_idle_although_commitments_stay_late() {
+    run_node(async |node| {
+        // The client's first transaction is missing, so all of its admitted ones count as waste.
+        let (options, missing) = (node.create_waste().await, sign_transfers(0, 0..2));
+        assert_eq!(node.chain.submit_for_client(&missing, options).await[0], REFUSAL);
+        assert!(node.chain.is_flooded());
+        *node.source.is_cpu_contended.lock() = false;
+        assert!(!node.chain.is_flooded(), "SURGE-COLLAPSE: admission is limited to one job");
+        // After the refusal has expired, the client sends 10,000 tx/s for a second before it retries.
+        node.sleep_ms(5_000).await;
+        let successors = sign_transfers(0, 20_001..30_001);
+        for chunk in successors.chunks(1_000).chain([&missing[..]]) {
+            let results = node.chain.submit_for_client(chunk, options).await;
+            assert_eq!(results.iter().find(|result| result.is_err()), None, "SURGE-COLLAPSE");
+            node.sleep_ms(100).await;
+        }
+        assert_eq!(node.send_transactions(100).await.len(), 30_001);
+    });
+}
+
+#[test]
+fn a_short_backlog_throttles_a_late_chain_only_while_it_refuses_without_an_idle_core() {
+    for (is_cpu_contended, has_refusal) in [(false, true), (true, false), (true, true)] {
+        run_node(async move |node| {
+            // They take 420 ms.
+            node.chain.submit_transactions(sign_transfers(0, 0..20_000)).await;
+            *node.source.commit_lag.lock() = Duration::from_secs(1);
+            *node.source.is_cpu_contended.lock() = is_cpu_contended;
+            if has_refusal {
+                node.chain.lock_pool().record_unattributed_refusals(&[20_000], node.runtime.now());
+            }
+            node.chain.measure_load(node.runtime.now());
+            node.sleep_ms(100).await;
+            let capacity = node.chain.measure_load(node.runtime.now()).work_per_second;
+            assert_eq!(capacity < 1e9, is_cpu_contended && has_refusal, "the capacity is {capacity}");
+        });
+    }
 }
 
 #[test]
