@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::hash::BuildHasher;
+use std::sync::Arc;
 
 use anyhow::Result;
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -13,7 +14,6 @@ use rayon::prelude::*;
 use crate::contract::iter_written_slots;
 use crate::load::history::{HISTORY_RECIPIENT, HistoryPlan};
 use crate::record::{ChunkFile, Invariant, OperationRecord, OperationStatus, RecordFile};
-use crate::scenario::Scenario;
 use crate::schedule::{Operation, OperationKind, Recipient};
 use crate::signing::INVALID_RECIPIENT;
 use crate::swaps::market::QUOTE_TOKEN;
@@ -109,11 +109,13 @@ pub fn compute_expected_state(
 
 /// Computes `partitions` on another thread, which stores them on disk. The returned iterator waits for that thread.
 pub fn spawn_expected_states(
-    scenario: &Scenario<'_>,
+    workload: &Workload,
+    wallets: &Arc<Wallets>,
+    history: &HistoryPlan,
+    record: &RecordFile,
     partitions: Vec<Partition>,
 ) -> impl Iterator<Item = Result<ExpectedState>> + use<> {
-    let (workload, wallets) = (scenario.workload.clone(), scenario.wallets.clone());
-    let (history, record) = (scenario.history.clone(), scenario.record.clone());
+    let (workload, wallets, history, record) = (workload.clone(), wallets.clone(), history.clone(), record.clone());
     let thread = std::thread::spawn(move || {
         let states = ChunkFile::<ExpectedState>::default();
         for partition in partitions {

@@ -32,7 +32,7 @@ pub async fn verify_run(
     audit: Option<AuditConfig>,
 ) -> Result<()> {
     let Measurements { totals, origin_unix_ms, .. } = measurements;
-    let Scenario { workload, signer, chains, history, record, .. } = scenario;
+    let Scenario { workload, signer, chains, history, record, wallets, .. } = scenario;
     eprintln!("comparing the clients' record with every endpoint");
     let mut index = RecordIndex::default();
     for chunk in record.iter_chunks() {
@@ -42,7 +42,7 @@ pub async fn verify_run(
     }
     let mut partitions = Partition::iter_partitions(index.operation_count);
     let first_partition = partitions.next().expect("there is at least one partition");
-    let sample = compute_expected_state(workload, signer.wallets, history, record, first_partition)?;
+    let sample = compute_expected_state(workload, wallets, history, record, first_partition)?;
     let former_urls = replicas::list_former_validator_urls(signer.network, &base.get_validators());
     measurements
         .notes
@@ -53,7 +53,8 @@ pub async fn verify_run(
     if let Some(config) = audit {
         eprintln!("replaying the finalized log");
         let finality = FinalityComparison::new(base.fetch_finality_times().await, *origin_unix_ms + clock_error_ms);
-        let expected_parts = [Ok(sample)].into_iter().chain(spawn_expected_states(scenario, partitions.collect()));
+        let later_parts = spawn_expected_states(workload, wallets, history, record, partitions.collect());
+        let expected_parts = [Ok(sample)].into_iter().chain(later_parts);
         match replay::audit_record(
             scenario,
             config,

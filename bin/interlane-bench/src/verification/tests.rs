@@ -4,7 +4,7 @@ use interlane_execution::{BlockHeader, ChainBlock};
 use interlane_primitives::{Address, AssetIndex, ChainId, ChainIndex, Hash};
 
 use super::comparison::{RecordComparison, RecordIndex};
-use super::expected_state::{Partition, StateKey, compute_expected_state};
+use super::expected_state::{Partition, StateKey, spawn_expected_states};
 use super::finality::{FinalityComparison, FinalityTimes};
 use super::outcomes::check_outcomes;
 use super::replicas::{check_replicas, list_former_validator_urls};
@@ -132,13 +132,13 @@ fn expected_balances_follow_the_value_along_its_route() {
         let (sender, contract) = (wallets.get_address(ChainIndex(1), 1), crate::contract::get_contract_address(0));
         let [sender, recipient] =
             [sender, contract].map(|holder| StateKey::Balance { holder, asset: AssetIndex::NATIVE });
+        let shared_wallets = Wallets::derive(workload).into();
         let compute_values = |outcomes: &[_]| {
             let operations = [resolve_operation(entry.clone(), 1, outcomes)];
             let (record, mut state) = (create_record(&operations), vec![foldhash::HashMap::default(); 4]);
-            for partition in (0..3).map(|index| Partition { index, count: 3 }) {
-                let part =
-                    compute_expected_state(workload, wallets, &HistoryPlan::default(), &record, partition).unwrap();
-                for (values, part) in state.iter_mut().zip(part) {
+            let partitions = (0..3).map(|index| Partition { index, count: 3 }).collect();
+            for part in spawn_expected_states(workload, &shared_wallets, &HistoryPlan::default(), &record, partitions) {
+                for (values, part) in state.iter_mut().zip(part.unwrap()) {
                     part.into_iter().for_each(|(key, value)| assert_eq!(values.insert(key, value), None));
                 }
             }
