@@ -81,7 +81,7 @@ async fn check_endpoint(
     struct Block {
         hash: Hash,
     }
-    let client = connect_websocket(url).await?;
+    let client = repeat_request(|| connect_websocket(url)).await?;
     let (last_number, deadline) = (last_block.map_or(0, |block| block.number), Instant::now() + ENDPOINT_TIMEOUT);
     let status = loop {
         let status: NodeStatus = call_method(&client, "interlane_getNodeStatus", rpc_params![]).await?;
@@ -128,18 +128,23 @@ async fn fetch_value(client: &WsClient, signer: &Signer<'_>, key: StateKey) -> R
     call_method(client, method, parameters).await
 }
 
-/// Repeats the call while the node refuses it as retryable. All chains of a node share this address's rate limit.
 async fn call_method<T: DeserializeOwned>(client: &WsClient, method: &str, parameters: ArrayParams) -> Result<T> {
+    repeat_request(|| client.request(method, parameters.clone())).await
+}
+
+/// Repeats `request` for [`ENDPOINT_TIMEOUT`] after a retryable refusal, since all chains of a node share this address's rate
+/// limit, and after the client's own timeout, which is short so that the load fails over.
+async fn repeat_request<T, F: Future<Output = Result<T, ClientError>>>(request: impl Fn() -> F) -> Result<T> {
     let deadline = Instant::now() + ENDPOINT_TIMEOUT;
     loop {
-        match client.request(method, parameters.clone()).await {
-            Err(ClientError::Call(error))
-                if ErrorCode::from_code(error.code()).is_some_and(ErrorCode::is_retryable)
-                    && Instant::now() < deadline =>
-            {
-                tokio::time::sleep(POLL_INTERVAL).await
-            }
-            result => return Ok(result?),
+        let result = request().await;
+        let is_retryable = match &result {
+            Err(ClientError::Call(error)) => ErrorCode::from_code(error.code()).is_some_and(ErrorCode::is_retryable),
+            result => matches!(result, Err(ClientError::RequestTimeout)),
+        };
+        if !is_retryable || Instant::now() >= deadline {
+            return Ok(result?);
         }
+        tokio::time::sleep(POLL_INTERVAL).await;
     }
 }
