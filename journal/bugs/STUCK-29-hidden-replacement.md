@@ -13,6 +13,9 @@ A transaction behind a nonce gap can be replaced at any moment, so its receipt i
 **What remains.** A cancellation within the first second of a wait during a stall, and a replacement during an overload. viem must read the transaction and the block number before its rival is
 final, and starts only after a null. So every hold of an unordered transaction leaves such a window, as viem's own three round trips do on Ethereum. The wait then ends with its timeout, not with a wrong result.
 
+On a busy chain, viem may now also notice a replacement later. Each null makes it download blocks, which [collapsed the rate of wallets' payments after a pause](../decisions/wallet-recovery.md).
+So a node ends at most 20 holds a second early for its busy chains, and none for a gap after an unfinalized nonce. The other holds run for their full time, and viem starts its search only then.
+
 | Option for those | Objection |
 |---|---|
 | Hold only ordered transactions | After a null, viem polls the block number 4 times a second and downloads every block: 229 in a measured wait of 12 s. In an overload all wallets would, and one refused download makes the wait throw for a payment that then executes |

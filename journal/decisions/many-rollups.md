@@ -104,4 +104,4 @@ run with the least CPU steal:
 | All active | 0.017 / 33 | 0.34 / 2,726 | 0.12 / 1,220 | 0.27 / 469 | 0.36 / 1,614 | 0.050 / 878 |
 | Idle again | 0.014 / 26 | 0.21 / 146 | 0.028 / 90 | 0.060 / 40 | 0.081 / 76 | 0.025 / 26 |
 
-What follows busy rollups is what stopped [400 of them](scaling-out.md#a-million-transactions-per-second-failed).
+What follows busy rollups is what stopped [400 of them](scaling-out.md#a-million-transactions-per-second-the-first-attempt-failed).

@@ -159,7 +159,7 @@ The same run of the final variant went on with a stall of finality for 12 s, and
 | The overload | Up to 208 | Up to 954 |
 | 55 s after its backlog had drained | 99 to 106 | 433 to 714 |
 
-The states return to their limit within seconds. Resident memory does not return to its first value, but to within the [stated budget](../../docs/operating/sizing.md#memory-budget) of the limit and 500 MiB of caches, or, on one
+The states return to their limit within seconds. Resident memory does not return to its first value, but to within the [stated budget](../../docs/reference/storage.md#memory-budget) of the limit and 500 MiB of caches, or, on one
 verifier, 86 MiB above it. We did not find what holds that. Blocks that are not final exceed the limit by design, because only finality can store them.
 
 ### The cost at the reference load
