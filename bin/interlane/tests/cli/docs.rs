@@ -1,7 +1,7 @@
-//! The manual's limits, format versions and links are right. `sdk/typescript/test/docs.test.ts` runs its commands.
+//! The manual's limits, settings, format versions and links are right. `sdk/typescript/test/docs.test.ts` runs its commands.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     path::{Path, PathBuf},
 };
 
@@ -69,41 +69,62 @@ fn documented_rpc_limits_equal_the_defaults() {
 }
 
 #[test]
+fn documented_settings_equal_the_fields() {
+    let page = read_page("reference/configuration.md");
+    let rows = page.split_once("\n## Settings\n").unwrap().1.lines().filter(|line| line.starts_with("| `"));
+    let names = rows.flat_map(|row| row.split('|').nth(1).unwrap().trim().split(", "));
+    let actual = BTreeSet::from_iter(names.map(|name| name.replace('`', "")));
+    let defaults = serde_json::json!(interlane_launcher::Settings::default());
+    let mut expected = BTreeSet::new();
+    for (key, value) in defaults.as_object().unwrap().iter().filter(|(key, _)| *key != "rpc") {
+        match value.as_object() {
+            Some(section) => expected.extend(section.keys().map(|field| format!("{key}.{field}"))),
+            None => expected.extend([key.clone()]),
+        }
+    }
+    assert_eq!(actual, expected);
+}
+
+#[test]
 fn documented_format_versions_equal_the_constants() {
     let page = read_page("reference/formats.md").to_lowercase();
     let table = page.split_once("| format | version written |").unwrap().1.split("\n\n").next().unwrap();
     // Most of the constants are private to their modules.
     for (format, path, constant) in [
         ("wire", "crates/platform/wire/src/lib.rs", "WIRE_VERSION"),
-        ("snapshot: its manifest", "crates/rollup/snapshot/src/manifest.rs", "MANIFEST_VERSION"),
+        ("snapshot manifest and parts", "crates/rollup/snapshot/src/manifest.rs", "MANIFEST_VERSION"),
         ("execution checkpoint", "crates/protocol/execution/src/snapshot.rs", "CHECKPOINT_VERSION"),
-        ("vote mark", "crates/base/consensus/src/vote_mark.rs", "FORMAT_VERSION"),
+        ("vote record", "crates/base/consensus/src/vote_mark.rs", "FORMAT_VERSION"),
         ("settlement snapshot", "crates/protocol/settlement/src/log.rs", "SNAPSHOT_VERSION"),
-        ("rollup state", "crates/rollup/state/src/node.rs", "HEAD_VERSION"),
-        ("state manifest", "crates/rollup/state-store/src/manifest.rs", "STORE_VERSION"),
-        ("state shards", "crates/rollup/state-store/src/shard_file.rs", "SHARD_VERSION"),
-        ("transaction log", "crates/rollup/mempool/src/log/store.rs", "VERSION"),
-        ("past state", "crates/rollup/history/src/past_state/run.rs", "FORMAT_VERSION"),
-        ("protocol", "crates/protocol/primitives/src/codec.rs", "PROTOCOL_VERSION"),
+        ("head record of a state", "crates/rollup/state/src/node.rs", "HEAD_VERSION"),
+        ("state manifest and log", "crates/rollup/state-store/src/manifest.rs", "STORE_VERSION"),
+        ("state shards, contract code", "crates/rollup/state-store/src/shard_file.rs", "SHARD_VERSION"),
+        ("transaction log and filters (`rpc/`)", "crates/rollup/mempool/src/log/store.rs", "VERSION"),
+        ("old state", "crates/rollup/history/src/past_state/run.rs", "FORMAT_VERSION"),
+        ("protocol: hashes and signatures", "crates/protocol/primitives/src/codec.rs", "PROTOCOL_VERSION"),
         ("block archive", "crates/base/validator/src/archive/mod.rs", "FORMAT_VERSION"),
-        ("archive, batch store", "crates/base/availability/src/batch_store/mod.rs", "FORMAT_VERSION"),
+        ("batch store", "crates/base/availability/src/batch_store/mod.rs", "FORMAT_VERSION"),
         ("record of a batch", "crates/base/availability/src/batch_store/record.rs", "RECORD_VERSION"),
-        ("segments and manifest", "crates/base/archive/src/segment.rs", "FORMAT_VERSION"),
+        ("progress of a storage node", "crates/base/availability/src/batch_store/mod.rs", "GAP_VERSION"),
+        ("record of a certified snapshot, and its code", "crates/rollup/snapshot/src/store/chain.rs", "RECORD_VERSION"),
+        ("archive manifest", "crates/base/archive/src/manifest.rs", "FORMAT_VERSION"),
+        ("archive origin", "crates/base/archive/src/origin.rs", "FORMAT_VERSION"),
+        ("archive segment", "crates/base/archive/src/segment.rs", "FORMAT_VERSION"),
         ("checkpoint of an audit", "crates/clients/audit/src/checkpoint.rs", "FORMAT_VERSION"),
         ("history", "crates/rollup/history/src/tables.rs", "FORMAT_VERSION"),
-        ("replay, allocation", "crates/protocol/execution/src/allocation.rs", "ALLOCATION_VERSION"),
-        ("allocation with an imported", "crates/protocol/execution/src/allocation.rs", "IMPORT_VERSION"),
-        ("stored registry", "crates/base/follower/src/discovery.rs", "FORMAT_VERSION"),
-        ("network.json", "crates/rpc/types/src/network.rs", "NETWORK_FILE_VERSION"),
+        ("allocation of balances", "crates/protocol/execution/src/allocation.rs", "ALLOCATION_VERSION"),
+        ("allocation of an imported state", "crates/protocol/execution/src/allocation.rs", "IMPORT_VERSION"),
+        ("stored registry, finalization and handovers", "crates/base/follower/src/discovery.rs", "FORMAT_VERSION"),
+        ("network file", "crates/rpc/types/src/network.rs", "NETWORK_FILE_VERSION"),
         ("topology", "crates/launcher/src/topology/mod.rs", "TOPOLOGY_VERSION"),
         ("node configuration", "crates/launcher/src/config.rs", "CONFIG_VERSION"),
         ("payment record", "bin/interlane/src/wallet/state.rs", "RECORD_VERSION"),
-        ("record, statement", "crates/clients/client/src/statement/mod.rs", "FORMAT_VERSION"),
+        ("statement", "crates/clients/client/src/statement/mod.rs", "FORMAT_VERSION"),
     ] {
         let source = read_page(&format!("../{path}"));
         let declaration = source.split_once(&format!("const {constant}: ")).expect(path).1;
         let expected = declaration.split(['=', ';']).nth(1).unwrap().trim();
-        let actual = table.lines().find(|row| row.contains(format)).expect(format).split('|').nth(2).unwrap().trim();
+        let actual = table.split_once(&format!("\n| {format} | ")).expect(format).1.split(" |").next().unwrap();
         assert_eq!(actual, expected, "the version of {format}");
     }
 }
