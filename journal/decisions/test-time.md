@@ -68,8 +68,8 @@ stage held only the errors of tests that are expected to fail. The reporter now 
 | Attempt to reproduce it | Failures |
 |---|---|
 | At a load average of 190 on 16 cores | 1 of 14. A send with a deadline in 3 s executed after that deadline, and so reverted |
-| At a higher priority than the other work | 0 of 32 |
-| With pauses of 8 or 70 s between its steps | 0 of 5 |
+| At a higher priority than the other work, 16 times with a deadline of 6 s | 0 of 38 |
+| With pauses of 8 or 70 s between its steps, and a deadline of 8 s | 0 of 5 |
 | While rollup nodes are paused at random, for up to 1.2 s, and with a longer deadline | 0 of 15 |
 
 So one cause is proven, but not that it was the cause of that run. The two tests with such a deadline now send again if it has passed. Reading showed two more assumptions, which
