@@ -4,6 +4,8 @@ set -euo pipefail
 
 # Cargo calls this script in place of rustc for the workspace's own crates, so that only those are instrumented.
 if [[ ${1:-} == *rustc ]]; then
+  # A build script is linked without libFuzzer.
+  [[ $* != *"--crate-name build_script_build "* ]] || exec "$@"
   exec "$@" -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-{level=4,inline-8bit-counters,pc-table,trace-compares}
 fi
 
