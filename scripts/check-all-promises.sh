@@ -18,18 +18,19 @@ configurations=(
   "--observers"
 )
 
+# The longest runs come first.
 list_runs() {
   local shard_count=$((2 * ${#configurations[@]})) shard
   local faults="--duration 240 --scenario=wipe-all-rollup-nodes --scenario=kill-all-after-handover"
-  for ((shard = 1; shard <= shard_count; shard++)); do
-    echo "--shard $shard/$shard_count ${configurations[(shard + seed) % ${#configurations[@]}]}"
-  done
   # The mutations need the records of these scenarios.
   echo --shard 1/1 --settings test/promises/small-pool.toml --mutate \
     --scenario={fill-pool-without-verifiers,wipe-one-per-role-during-mints,replace-validator-during-pauses}
   [[ -z ${PROGRAM_0_4_0:-} ]] || echo "--upgrade-from $PROGRAM_0_4_0 $faults $retention --observers"
   [[ -z ${PROGRAM_8B6A3D3:-} ]] || echo "--upgrade-from $PROGRAM_8B6A3D3 $faults $retention"
   [[ -z ${PROGRAM_639EE01:-} ]] || echo "--rolling-upgrade-from $PROGRAM_639EE01 $faults $retention"
+  for ((shard = 1; shard <= shard_count; shard++)); do
+    echo "--shard $shard/$shard_count ${configurations[(shard + seed) % ${#configurations[@]}]}"
+  done
 }
 
 run_check() {
