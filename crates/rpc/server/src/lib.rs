@@ -72,8 +72,9 @@ const MAX_READ_BUFFER_BYTES: usize = 64 << 10;
 const MAX_REFUSED_CONNECTIONS: usize = 256;
 /// A burst of connections has arrived if the listener's backlog has not been empty for this long.
 const MIN_BACKLOG_DURATION: Duration = Duration::from_millis(10);
-/// Connections over the limit are refused once the listener's backlog has not been empty for this long.
-const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(20);
+/// Connections over the limit are refused once the listener's backlog has not been empty for this long. That is well
+/// within viem's timeout of 10 s, so a queued client gets the cause instead of a timeout.
+const MAX_BACKLOG_DURATION: Duration = Duration::from_secs(5);
 /// A wallet has its connection before its first request is read, and until its receipt is written.
 const WALLET_COUNT_LAG: Duration = Duration::from_secs(1);
 const PERMIT_POLL_INTERVAL: Duration = Duration::from_millis(5);
