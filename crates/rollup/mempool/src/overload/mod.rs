@@ -250,13 +250,13 @@ impl ChainPool {
             (Vec::from_iter(results), pool.get_lowest_fee())
         };
         let may_be_finalized = self.match_finalized_hashes(&hashes);
-        let (mut priority_count, mut refused_nonces) = (transactions.len().div_ceil(PRIORITY_DIVISOR), Vec::new());
+        let (mut priority_count, mut has_refusal) = (transactions.len().div_ceil(PRIORITY_DIVISOR), false);
         let mut state = self.overload.unchecked.lock();
         let had_deferred = state.deferred.get_client_count() > 0;
         for (index, result) in results.iter_mut().enumerate().filter(|(_, result)| result.is_none()) {
             let key = derive_key(&hashes[index]);
             // Admission names the defect of malformed bytes, without a signature check.
-            let Some(UncheckedFields { nonce, priority_fee }) = fields[index] else { continue };
+            let Some(UncheckedFields { priority_fee, .. }) = fields[index] else { continue };
             *result = if let Some(stage) = state.recent.find_record(&key) {
                 matches!(stage, Stage::Finalized).then_some(Ok(hashes[index]))
             } else if options.allows_deferral
@@ -271,7 +271,7 @@ impl ChainPool {
                 priority_count -= 1;
                 None
             } else {
-                refused_nonces.push(nonce);
+                has_refusal = true;
                 Some(Err(Overload::ClientBacklog.into()))
             };
         }
@@ -279,8 +279,8 @@ impl ChainPool {
         if options.allows_deferral && !had_deferred {
             self.overload.deferral_started.notify_one();
         }
-        if !refused_nonces.is_empty() {
-            self.lock_pool().record_unattributed_refusals(&refused_nonces, now);
+        if has_refusal {
+            self.lock_pool().record_unchecked_refusal(now);
         }
         Some(results)
     }

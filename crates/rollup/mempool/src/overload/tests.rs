@@ -195,10 +195,10 @@ fn gapped_retries_are_refused_unchecked_only_while_the_chain_is_saturated() {
         let transactions = [new, pooled, finalized, executed, sign_priority_transfer(2)];
         let mut expected = transactions.each_ref().map(|raw| Ok(keccak256(raw)));
         expected[0] = REFUSAL;
-        // The executed one goes to admission, which finds it behind the refused nonce in this unchanging state.
-        expected[3] = Err(Overload::PredecessorRefused { nonce: 0 }.into());
         assert_eq!(node.chain.submit_for_client(&transactions, options).await, expected);
-        assert_eq!((node.chain.overload.get_deferred_count(), node.chain.get_transaction_count()), (0, 20_001));
+        // The executed one goes to admission, which pools it in this unchanging state.
+        assert!(node.chain.get_transaction(&keccak256(&transactions[3])).is_some());
+        assert_eq!((node.chain.overload.get_deferred_count(), node.chain.get_transaction_count()), (0, 20_002));
         for (nonces, options) in [(0..1, options), (1..3, create_options(1, false))] {
             assert!(node.chain.submit_for_client(&sign_transfers(3, nonces), options).await.iter().all(Result::is_ok));
         }
@@ -234,8 +234,7 @@ fn refusals_end_once_a_core_is_idle_although_commitments_stay_late() {
         assert!(node.chain.is_flooded());
         *node.source.is_cpu_contended.lock() = false;
         assert!(!node.chain.is_flooded(), "SURGE-COLLAPSE: admission is limited to one job");
-        // After the refusal has expired, the client sends 10,000 tx/s for a second before it retries.
-        node.sleep_ms(5_000).await;
+        // The client sends 10,000 tx/s for a second before it retries. Refusing these would open further gaps.
         let successors = sign_transfers(0, 20_001..30_001);
         for chunk in successors.chunks(1_000).chain([&missing[..]]) {
             let results = node.chain.submit_for_client(chunk, options).await;
@@ -243,6 +242,15 @@ fn refusals_end_once_a_core_is_idle_although_commitments_stay_late() {
             node.sleep_ms(100).await;
         }
         assert_eq!(node.send_transactions(100).await.len(), 30_001);
+    });
+}
+
+#[test]
+#[should_panic(expected = "KNOWN-14")]
+fn a_node_without_an_idle_core_admits_the_retry_for_which_its_gapped_transactions_wait() {
+    run_node(async |node| {
+        let (options, missing) = (node.create_waste().await, sign_transfers(0, 0..2));
+        assert_eq!(node.chain.submit_for_client(&missing, options).await[0], Ok(keccak256(&missing[0])), "KNOWN-14");
     });
 }
 
@@ -255,7 +263,7 @@ fn a_short_backlog_throttles_a_late_chain_only_while_it_refuses_without_an_idle_
             *node.source.commit_lag.lock() = Duration::from_secs(1);
             *node.source.is_cpu_contended.lock() = is_cpu_contended;
             if has_refusal {
-                node.chain.lock_pool().record_unattributed_refusals(&[20_000], node.runtime.now());
+                node.chain.lock_pool().record_unchecked_refusal(node.runtime.now());
             }
             node.chain.measure_load(node.runtime.now());
             node.sleep_ms(100).await;

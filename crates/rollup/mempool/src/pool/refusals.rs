@@ -4,6 +4,9 @@
 //! The admission queue refuses before the sender is known, so only the nonce is recorded. A transaction that waits for
 //! such a nonce may also just have overtaken its predecessor. It is *provisional*: it enters the pool, and is withdrawn
 //! before the response unless its gap closes.
+//!
+//! A refusal for a client's backlog records no nonce. That client has gaps for most of its busy senders, so each
+//! withdrawal would discard a check and open another gap (`journal/decisions/refusals-with-idle-cores.md`).
 
 use std::time::Duration;
 
@@ -26,8 +29,8 @@ pub(super) struct RefusedNonces {
     by_sender: Generations<Address, (u64, Instant)>,
     /// Until when each nonce of an unknown sender counts as refused.
     unattributed: Generations<u64, Instant>,
-    /// The latest of those times.
-    unattributed_until: Instant,
+    /// Until when the last unchecked refusal counts as recent.
+    unchecked_until: Instant,
 }
 
 impl Default for RefusedNonces {
@@ -35,7 +38,7 @@ impl Default for RefusedNonces {
         Self {
             by_sender: Generations::new(SENDER_GENERATION_LENGTH),
             unattributed: Generations::new(NONCE_GENERATION_LENGTH),
-            unattributed_until: Instant::default(),
+            unchecked_until: Instant::default(),
         }
     }
 }
@@ -60,14 +63,19 @@ impl RefusedNonces {
 impl Pool {
     /// Records that transactions with `nonces` were refused before the recovery of their senders.
     pub fn record_unattributed_refusals(&mut self, nonces: &[u64], now: Instant) {
-        self.refused.unattributed_until = now + REFUSAL_LIFETIME;
+        self.record_unchecked_refusal(now);
         for &nonce in nonces {
             self.refused.unattributed.insert_record(nonce, now + REFUSAL_LIFETIME);
         }
     }
 
+    /// Records an unchecked refusal, without its nonces.
+    pub fn record_unchecked_refusal(&mut self, now: Instant) {
+        self.refused.unchecked_until = now + REFUSAL_LIFETIME;
+    }
+
     pub fn has_recent_refusal(&self, now: Instant) -> bool {
-        now < self.refused.unattributed_until
+        now < self.refused.unchecked_until
     }
 
     /// Returns the nonce that the transaction with `hash` waits for, if it is provisional.
