@@ -56,3 +56,25 @@ fn slow_verifier_attests_once_it_is_needed() {
         cluster.wait_for_balance(&ROLLUP_HOSTS[..3], SOURCE, 400).await;
     });
 }
+
+/// Returns the virtual time in milliseconds from a payment's submission to `host` until a verifier has finalized it.
+async fn measure_payment_ms(cluster: &mut Cluster, host: &str, expected_balance: u128) -> u128 {
+    let runtime = cluster.networks[VERIFIERS[0]].runtime().clone();
+    let start = runtime.now();
+    cluster.send_payments(host, SOURCE, SOURCE, 1).await;
+    cluster.wait_for_balance(&VERIFIERS[..1], SOURCE, expected_balance).await;
+    (runtime.now() - start).as_millis()
+}
+
+/// An operator with a third of its CPU time takes 750 ms for an admission (`journal/decisions/starved-operators.md`).
+#[test]
+#[should_panic(expected = "SLOW-OPERATOR")]
+fn a_payment_through_a_starved_operator_takes_at_most_twice_as_long_as_beside_a_dead_one() {
+    run_configured_cluster(extend_input_window, async |mut cluster| {
+        cluster.simulation.set_job_delay(OPERATOR, Duration::from_millis(750));
+        let starved_ms = measure_payment_ms(&mut cluster, OPERATOR, 1).await;
+        cluster.simulation.kill_process(OPERATOR);
+        let dead_ms = measure_payment_ms(&mut cluster, VERIFIERS[1], 2).await;
+        assert!(starved_ms <= 2 * dead_ms, "SLOW-OPERATOR: {starved_ms} ms, against {dead_ms} ms");
+    });
+}
