@@ -26,8 +26,8 @@ rate: they were work per block and thread wake-ups (`rollup-node-cpu.md`).
 | `2a90e23` | `idle-rollups.toml`, 9 s | 17.1 cores | 22.5 cores |
 | `2a90e23` | 60,000 tx/s | 43,860 tx/s: worse | 49,015 tx/s |
 | `aa5322d` | 60,000 tx/s, 12 s | 59,727 tx/s, p99 1,076 ms | |
-| `aa5322d` | The other shapes | `docs/reference/performance.md` | |
-| `46e3bc0` | The four reference workloads with their own seeds; the stage, role and alternating tables of `docs/reference/performance.md` | `lanvale` p99 589 ms, `reorg` 31.9 s, `launch` 1,129 ms; `failover` below | |
+| `aa5322d` | The other shapes | `figures-one-machine.md` | |
+| `46e3bc0` | The four reference workloads with their own seeds; the stage, role and alternating tables of `figures-one-machine.md` | `lanvale` p99 589 ms, `reorg` 31.9 s, `launch` 1,129 ms; `failover` below | |
 | `e17d46d` | `lanvale.toml`, seeds 9101, 9104, 9105 | p99 585, 623, 583 ms; 17.6, 18.8, 17.3 cores; audit 25 to 27 s | |
 | `e17d46d` | `reorg.toml`, seed 9102; `launch.toml`, seed 9103 | p99 32.0 s; p99 665 ms. Both pass | |
 
@@ -74,7 +74,7 @@ on and off over three seeds, it did not move the p99. The 829 ms remain unexplai
 
 ## The figures of 0.2.0
 
-That release's `docs/reference/performance.md` was from these runs. `a89b6fe` differs from `10919ed` by four lines that run only when a node gains a rollup.
+That release's `figures-one-machine.md` was from these runs. `a89b6fe` differs from `10919ed` by four lines that run only when a node gains a rollup.
 
 | Commit | Machine | Runs and seeds |
 |---|---|---|

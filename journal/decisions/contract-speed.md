@@ -57,4 +57,4 @@ nodes share this machine's last-level cache.
 - **Parallel execution.** With 1,000 pools and Zipf 1.1, about 30% of two-pool swaps touch the busiest pool, which bounds the gain
   near three before any cost of conflicts.
 
-[performance.md](../../docs/reference/performance.md#contracts-and-hot-spots) has the figures of whole runs.
+[figures-one-machine.md](figures-one-machine.md#contracts-and-hot-spots) has the figures of whole runs.

@@ -66,7 +66,7 @@ Replacing a verifier and moving a node were tested only under the light load abo
 ### Every change under the reference load
 
 One script upgraded every node from 0.1.0 in turn, added a rollup and an asset, replaced two keys, and moved all nodes of the
-rollup that has half of the traffic. [docs/reference/scale.md](../../docs/reference/scale.md#changes-under-load) has the last run. Other work also
+rollup that has half of the traffic. [figures-many-machines.md](figures-many-machines.md#changes-under-load) has the last run. Other work also
 changed the code between runs.
 
 | Run | p99 of the run | What it found |
@@ -129,7 +129,7 @@ rollups' p99 in ms.
   has the same effect: the machine receives no packet for three times 40 ms, 2, 4 and 6 s later. That is the period of the guest
   kernel's free page reporting to the hypervisor. The last column therefore gives each node its own virtual machine.
 
-The full script then ran once in each layout at `c2baeea`; [docs/reference/scale.md](../../docs/reference/scale.md#changes-under-load) has both. Both meet the
+The full script then ran once in each layout at `c2baeea`; [figures-many-machines.md](figures-many-machines.md#changes-under-load) has both. Both meet the
 criterion, and no operation of any rollup was retried.
 
 | Layout | Quiet p99 | Worst event | Worst second |

@@ -55,7 +55,7 @@ then gained 2 MB a minute. With four times the excess they gain 0.5.
 | With jemalloc | 7 | 2,571; 2,665 | 3,820 | 12 s |
 | `a7c9744` | 30 | 2,571; 2,612 | 4,127 | 28 s |
 
-Only the busiest chains fall behind now; before, all 40 became unready. [docs/reference/scale.md](../../docs/reference/scale.md#an-hour) has the current build.
+Only the busiest chains fall behind now; before, all 40 became unready. [figures-many-machines.md](figures-many-machines.md#an-hour) has the current build.
 
 ## Found on the way
 

@@ -94,7 +94,7 @@ On all 32 cores, the later code has p50 535 ms and p99 563 ms on 3.2 cores, agai
 ## Repeated at `10919ed`
 
 Seven runs, each on its own VM, all passed. With one batch for each base block, latency no longer rises with the number of
-rollups: p50 is 541 to 550 ms at every size, and [p99](../../docs/reference/scale.md#many-rollups) 577 to 646 ms. For 1,000 rollups, in the
+rollups: p50 is 541 to 550 ms at every size, and [p99](figures-many-machines.md#many-rollups) 577 to 646 ms. For 1,000 rollups, in the
 run with the least CPU steal:
 
 | Phase | Node of one rollup | Validator | Sequencer | Operator | Verifier | Relayer |

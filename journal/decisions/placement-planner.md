@@ -3,7 +3,7 @@
 ## Problem
 
 Forty members had to write about 120 nodes into a topology themselves. `interlane genesis` spread each rollup's replicas greedily over the nodes that existed, and only warned afterwards about a zone. It did not check the loss of a member.
-The three-region layout of `docs/reference/scale.md` halts without its first region, and none of that page's layouts was a file.
+The three-region layout of `figures-many-machines.md` halts without its first region, and none of that page's layouts was a file.
 
 ## Selecting a group
 
@@ -26,7 +26,7 @@ A model's analysis of three regions found the lowest limit with the leading sequ
 storage nodes and verifiers fill the nearest regions up to their limits. My first version also put every batcher there. I changed that to one batcher in each region that has a node of the rollup, because a batch otherwise crosses regions once more before its upload.
 **No run compares planned placements**; these rules come from counting hops.
 
-The cores of each role are those that `docs/operating/sizing.md` and `docs/reference/scale.md` measured on `61b796a` and `10919ed`.
+The cores of each role are those that `docs/operating/sizing.md` and `figures-many-machines.md` measured on `61b796a` and `10919ed`.
 
 ## Input and output
 

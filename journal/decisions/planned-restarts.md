@@ -30,7 +30,7 @@ The slowest of 100 payments in simulated time, in ms, for 16 moments of the even
 | The leader's key is replaced | 1,590 to 1,700 | Vote out the new key | 596 to 607 | | |
 
 Real processes on one machine at 9,000 tx/s: four validator restarts in 8 s lost one base block, and the run's p99 was 563 ms.
-[docs/reference/scale.md](../../docs/reference/scale.md#changes-under-load) has the figures on VMs.
+[figures-many-machines.md](figures-many-machines.md#changes-under-load) has the figures on VMs.
 
 ## Validators
 

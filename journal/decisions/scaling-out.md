@@ -1,6 +1,6 @@
 # From 6 to 24 machines
 
-The method and the current figures are in [docs/reference/scale.md](../../docs/reference/scale.md). Each run here was made once, on machines whose
+The method and the current figures are in [figures-many-machines.md](figures-many-machines.md). Each run here was made once, on machines whose
 CPU steal varied from 0 to 54%. Several changes landed between runs, so only the priority change has its own measured gain.
 Ramps are read from one client's 2-second windows.
 
@@ -126,7 +126,7 @@ the full rate. Building and verifying a block now took 17 and 10 ms, and the mac
 The tail came from skipped views during the ramp. The three leading sequencers had also been given rollups to batch, so their
 machines, which also had validators, sent about 100 MB/s each. Placement now spares the leaders of a large network.
 
-The third run (`c2baeea`, another seed) is in [docs/reference/scale.md](../../docs/reference/scale.md#a-million-transactions-per-second). No view was skipped, and
+The third run (`c2baeea`, another seed) is in [figures-many-machines.md](figures-many-machines.md#a-million-transactions-per-second). No view was skipped, and
 the local p99 fell from 3,162 to 1,585 ms. The [log's changes](busy-rollups.md) and the placement landed together, so neither has a
 gain of its own here. The leaders' machines sent 22 to 50 MB/s, against 89 to 118.
 

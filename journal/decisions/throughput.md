@@ -4,7 +4,7 @@
 
 The target was twice the highest rate of release 0.4.0 with AVX-512 IFMA, and 1.3 times without. **Both are missed.** Without IFMA the
 rate rose from 75,000 to 84,000 tx/s. With IFMA no idle machine was available, and no rate is established.
-[performance.md](../../docs/reference/performance.md#the-highest-rate) has the audited runs and the budget.
+[figures-one-machine.md](figures-one-machine.md#the-highest-rate) has the audited runs and the budget.
 
 Machine A has 32 Zen 5 vCPUs with IFMA. It ran builds without LTO, beside up to 6 cores of other work. Machine B has 32 Zen 3 vCPUs without IFMA, and was
 idle. A figure is from one run of `lanvale.toml`. Profiles are 4 s of `perf record -a -e cpu-clock`, grouped by leaf symbol.

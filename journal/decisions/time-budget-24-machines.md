@@ -17,11 +17,11 @@ One machine could not answer these.
 
 ## Method
 
-The virtual machines' speeds differ, and their network is tunnelled. 24 servers and 6 clients had 8 AMD EPYC cores with IFMA and 32 GiB each, at least 2 ms apart. The layouts follow `docs/reference/scale.md`, and
+The virtual machines' speeds differ, and their network is tunnelled. 24 servers and 6 clients had 8 AMD EPYC cores with IFMA and 32 GiB each, at least 2 ms apart. The layouts follow `figures-many-machines.md`, and
 the seeds are new. Runs used `--skip-audit`, except the two marked as audited. Scripts sampled `/proc` every second and the nodes' metrics every two.
 
 **The hypervisor withheld 0.8 to 1.7 cores of the mean server, and 2.3 to 4.9 of the worst** ("steal"). The worst machine changed within minutes.
-`docs/reference/scale.md` had at most 2 cores of steal, so these runs can neither confirm nor refute its p99 of about 800 ms. They show what a machine that is short of CPU ("starved") does to the system.
+`figures-many-machines.md` had at most 2 cores of steal, so these runs can neither confirm nor refute its p99 of about 800 ms. They show what a machine that is short of CPU ("starved") does to the system.
 Identical work took 9.6 to 15.2 s on different servers. We replaced seven machines after high steal, without a gain.
 
 ## 300,000 tx/s

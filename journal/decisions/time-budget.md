@@ -19,7 +19,7 @@ The host withheld 0.03, 0.04 and 0.6 cores. Three figures in a cell are those th
 
 **The limit.** On each of the two chains a transaction is ordered in one base block, committed in the next, and final four later: 2 × 5 × 50 ms = 500 ms. It also arrives at a random
 moment of a block. So with free computation and links the median is 525 ms, and the p99 is 549.5 ms. The base layer's parameters set this, not the hardware.
-The hardware's floor is [85 µs of CPU for each transaction](../../docs/reference/performance.md#cpu-for-each-transaction), an estimate.
+The hardware's floor is [85 µs of CPU for each transaction](figures-one-machine.md#cpu-for-each-transaction), an estimate.
 
 ## The table
 

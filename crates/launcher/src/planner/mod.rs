@@ -21,7 +21,7 @@ use crate::topology::{Chain, Host, Topology, get_storage_group_size};
 
 /// A third of each host stays free, so that a restarted node can catch up.
 const MAX_UTILIZATION: f64 = 2.0 / 3.0;
-/// The cores of each role, from the measurements in `docs/operating/sizing.md` and `docs/reference/scale.md`.
+/// The cores of each role, from `docs/operating/sizing.md` and `journal/decisions/figures-many-machines.md`.
 const VALIDATOR_CORES: f64 = 0.8;
 const STORAGE_CORES: f64 = 0.25;
 const SEQUENCER_CORES: f64 = 0.3;

@@ -1,8 +1,11 @@
-# Performance on many machines
+# Figures of earlier versions on many machines
+
+These are the measurements on many machines that the manual listed up to commit `c2379b15`, which is what "today" means below.
+[The manual](../../docs/reference/performance.md) has the current ones.
 
 ## Method
 
-The load is [`workloads/scale.toml`](../../workloads/scale.toml), run as in [benchmarking](benchmarking.md#several-machines):
+The load is [`workloads/scale.toml`](../../workloads/scale.toml), run as in [benchmarking](../../docs/reference/benchmarking.md#several-machines):
 the reference mix, 8% cross-rollup, on 40 rollups. One rollup has 10% of the traffic, 4 have 5% each, 15 have 3% and 20
 have 1.25%. Unless stated, a figure is from **one run** of commit `10919ed`, with 10 s of warm-up and 60 s of open-loop load.
 Latencies are cross-rollup, and their floor is 500 ms.
@@ -22,7 +25,7 @@ Each machine has an operator and a verifier. Four also have a validator, and a l
 ## One region
 
 Commit `b91e7d29` alternated with `639ee01` on 24 machines, unaudited. **The hypervisor took 3.5 to 4.3 cores of the worst machine in each run**, and the operator there set the p99.
-[The journal](../../journal/decisions/twenty-four-machines.md) has the time budget and a profile.
+[The journal](twenty-four-machines.md) has the time budget and a profile.
 
 | Offered tx/s | p50; p99 (ms) | Of `639ee01` | CPU for a transaction (µs) | Bytes sent for it |
 |---|---|---|---|---|
@@ -30,7 +33,7 @@ Commit `b91e7d29` alternated with `639ee01` on 24 machines, unaudited. **The hyp
 | 240,000 | 730; 2,373 | 772; 2,662 | 326 | 5,000 |
 | 600,000 | 437,000 tx/s finalized | | 252 | 4,680 |
 
-On six machines, 10,000 tx/s from [HTTP wallets](benchmarking.md#wallet-mode) had a p99 of 654 and 988 ms in two runs, without a refusal. At 15,000 the busiest rollup collapsed after 42 s.
+On six machines, 10,000 tx/s from [HTTP wallets](../../docs/reference/benchmarking.md#wallet-mode) had a p99 of 654 and 988 ms in two runs, without a refusal. At 15,000 the busiest rollup collapsed after 42 s.
 
 ### Adding machines
 
@@ -90,7 +93,7 @@ and storage node. The longest stall was 247 ms, and the p99 of the next 10 s was
 
 ## Regions
 
-Set [`round_trip_ms`](protocol.md#leader-terms) to keep 50 ms blocks. These are p99 latencies at 30,000 tx/s, with simulated distances. Three regions have round trips of 80, 100 and 140 ms.
+Set [`round_trip_ms`](../../docs/reference/protocol.md#leader-terms) to keep 50 ms blocks. These are p99 latencies at 30,000 tx/s, with simulated distances. Three regions have round trips of 80, 100 and 140 ms.
 
 | Workload | Machines | Healthy (ms) | With faults (ms) |
 |---|---|---|---|
@@ -100,7 +103,7 @@ Set [`round_trip_ms`](protocol.md#leader-terms) to keep 50 ms blocks. These are 
 | The same with batching clients and a new validator epoch; one run | 74 virtual ones | 1,225 | 1,798 with one paused for 80% of the time |
 
 Forty validators meet their workload's bounds of 1,400, 1,600 and 2,000 ms, and **miss 1,600 with a slow one**. The hosts withheld 0.2 to 0.3 of a validator's four cores on average, and up to 3.6 of a rollup host's six.
-Each validator sent 100 to 115 kB a block on average. The one that received all ledger transactions sent up to 208, and 244 in another run, so spread those clients. [The time budget](../../journal/decisions/time-budget-regions.md) has the method.
+Each validator sent 100 to 115 kB a block on average. The one that received all ledger transactions sent up to 208, and 244 in another run, so spread those clients. [The time budget](time-budget-regions.md) has the method.
 
 The run below is on separate machines, without `round_trip_ms`.
 
@@ -110,7 +113,7 @@ leading sequencers. The block time is 200 ms, so that one block interval covers 
 
 The first region holds two of the four validators and two nodes of each of the three storage groups. Each region has one
 verifier of every rollup. This placement survives the loss of either other region, and halts without the first; see
-[zones](placement.md#quorums). At 46 s, the most distant region was cut off from the others and from the clients.
+[zones](../../docs/reference/placement.md#quorums). At 46 s, the most distant region was cut off from the others and from the clients.
 
 | Seconds at 150,000 tx/s | p99 (ms) | Ratio to the floor |
 |---|---|---|
@@ -154,7 +157,7 @@ retry, with a p99 of up to 2.3 s for three seconds.
 ## An hour
 
 [`hour.toml`](../../workloads/hour.toml) ran once at commit `b91e7d29`, on 29 servers of 2 to 6 cores. It had a retention of five minutes, an archive, a continuous audit, and 512 MiB of
-[state memory](../operating/sizing.md#state) on each node. The page cache held the states' files. [The journal](../../journal/decisions/one-hour.md) has the details.
+[state memory](../../docs/operating/sizing.md#state) on each node. The page cache held the states' files. [The journal](one-hour.md) has the details.
 
 The p99 was **752 ms in the first ten minutes and 748 in the last**. A replay of all 111 million transactions agreed with every balance that the clients expected, and the continuous audit found no violation.
 **The workload did not pass.** Clients gave up 0.11% of the operations, all in the overload. The clocks also drifted up to 144 ms apart, beyond the 100 ms that the check of early finality allows, and that check failed.
@@ -188,7 +191,7 @@ These rates give a year of the reference load, with a retention of seven days an
 | Base blocks and consensus | 35 | 91 GB | 3 TB |
 | Live state, if it keeps growing | 10.5 | 27 GB | 89 TB |
 
-Such growth also takes 1.8 GB more memory each day on a verifier of all rollups. [`new_key_gas`](fees.md#parameters) prices it.
+Such growth also takes 1.8 GB more memory each day on a verifier of all rollups. [`new_key_gas`](../../docs/reference/fees.md#parameters) prices it.
 
 ## Many rollups
 
