@@ -44,3 +44,11 @@ results. KNOWN-13 has such an argument for the existing reports, but its entry a
 - The table of formats gave the batch store's index a version 2, which the code does not have. It has a marker key in format 1.
 - A link in the changelog and one in the journal named headings that no longer existed. A test now checks the manual's links, and another compares the table of settings with the fields.
 - The test of the format versions found a row by a substring, so two of its checks depended on the order of a list inside one row. Each format now has its own row.
+
+## What the first version got wrong
+
+A second model followed the manual as a newcomer, with the programs of this release and of 639ee01.
+
+- **Four upgrade steps failed as written.** One ran before the activation had taken effect, one lacked the validators' signatures, and two lacked arguments. They had been checked only on a new devnet, where the newest rules are already active.
+- **Shortening had dropped six warnings,** among them that `abandon-history` deletes data, and a condition for erasing a validator's key. The question "would a user act differently?" had been asked of the common case, and these matter in the rare one. They are restored.
+- The page on recovery named 2 of the 31 alerts that point to it. It now names all.
