@@ -102,16 +102,16 @@ impl SnapshotService {
     /// Returns the newest snapshot above block `above_number` that omits only consumed entries. Sources that have failed come
     /// last, and one that takes `peer_timeout` longer than another is left out.
     pub(crate) async fn find_newest(&self, above_number: u64, peer_timeout: Duration) -> Option<SnapshotOffer> {
-        self.find_offer(above_number, peer_timeout, None).await
+        self.find_offer(above_number, peer_timeout, &[]).await
     }
 
     async fn find_offer(
         &self,
         above_number: u64,
         peer_timeout: Duration,
-        excluded_peer: Option<NodeId>,
+        excluded_peers: &[NodeId],
     ) -> Option<SnapshotOffer> {
-        let peers = Vec::from_iter(self.list_sources().into_iter().filter(|&peer| Some(peer) != excluded_peer));
+        let peers = Vec::from_iter(self.list_sources().into_iter().filter(|peer| !excluded_peers.contains(peer)));
         let manifests = self.fetch_manifests(&peers, ManifestSelector::NewestAbove(above_number), peer_timeout);
         let (manifests, certified) = join(manifests, self.fetch_newest_certified(above_number)).await;
         let (registry, search) = (self.node.get_registry(), Some((above_number, peer_timeout)));
@@ -195,7 +195,8 @@ impl SnapshotService {
         Download { peer, result, item_count, measured_count: 0, expected_count }
     }
 
-    /// Loads `offer`, or another result of its search.
+    /// Loads `offer`, or another result of its search. Each peer whose snapshot fails is replaced by another, so that one
+    /// faulty source cannot force a replay.
     ///
     /// The only source of a snapshot can be slow on purpose. So a slow download continues beside that of another source, at
     /// doubling intervals, and the one that would end later is dropped.
@@ -203,18 +204,25 @@ impl SnapshotService {
         let mut downloads = vec![self.start_download(offer.clone(), offer.search.is_some())];
         let Some((above_number, peer_timeout)) = offer.search else { return downloads.remove(0).result.await };
         let record_failure = |download: Download| *self.failure_counts.lock().entry(download.peer).or_default() += 1;
-        let mut slow_count = 0u32;
+        let (mut slow_count, mut failed_peers) = (0u32, Vec::new());
         loop {
             let first_result = select_all(downloads.iter_mut().map(|download| &mut download.result));
             let outcome = self.node.runtime.timeout(MEASURED_TIMEOUT_COUNT * peer_timeout, first_result).await;
             match outcome.map(|(result, index, _)| (result, index)) {
                 Ok((Ok(snapshot), _)) => return Ok(snapshot),
                 Ok((Err(error), index)) => {
+                    failed_peers.push(downloads[index].peer);
                     record_failure(downloads.remove(index));
                     // The disk may have room for the state only once.
                     if matches!(error, SnapshotError::Io(_) | SnapshotError::Storage(_)) {
                         self.is_cache_disabled.store(true, Relaxed);
                         self.clear_chunk_cache().await;
+                    } else if downloads.is_empty()
+                        && let Some(other) = self.find_offer(above_number, peer_timeout, &failed_peers).await
+                        && !failed_peers.contains(&other.peer)
+                    {
+                        warn!(chain = %self.chain.id(), %error, "failed to load a snapshot; loading another peer's");
+                        downloads.push(self.start_download(other, true));
                     }
                     if downloads.is_empty() {
                         return Err(error);
@@ -225,7 +233,7 @@ impl SnapshotService {
                     [remaining] if remaining > MAX_REMAINING_MEASUREMENTS => {
                         slow_count += 1;
                         if slow_count.is_power_of_two() {
-                            let other = self.find_offer(above_number, peer_timeout, Some(downloads[0].peer)).await;
+                            let other = self.find_offer(above_number, peer_timeout, &[downloads[0].peer]).await;
                             downloads.extend(other.map(|offer| self.start_download(offer, false)));
                         }
                     }

@@ -76,12 +76,16 @@ fn old_and_empty_disks_replay_from_the_base_layer_and_attest() {
 
 #[test]
 fn altered_snapshots_are_refused_and_a_correct_one_is_loaded() {
+    // Each peer offers its last checkpoint. Those differ at first, so an altered part then has no second source.
+    [0, 1_500].into_iter().for_each(rebuild_with_two_altered_parts);
+}
+
+fn rebuild_with_two_altered_parts(idle_ms: u64) {
     run_configured_cluster(
         |config| config.max_replay_duration = std::time::Duration::ZERO,
         async |mut cluster| {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 60).await;
-            // Each peer offers its last checkpoint, and only equal ones are sources of the same snapshot.
-            cluster.sleep_ms(1_500).await;
+            cluster.sleep_ms(idle_ms).await;
             cluster.simulation.wipe_disk(VERIFIERS[0]);
             cluster.start_host(VERIFIERS[0]).await;
             let snapshot_count = Arc::new(AtomicUsize::new(0));

@@ -8,6 +8,7 @@ use interlane_primitives::Bytes;
 use interlane_snapshot::Manifest;
 use interlane_wire::rollup::GetChannels;
 use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse};
+use interlane_wire::storage::GetBatches;
 
 use crate::harness::*;
 use crate::traffic::count_requests;
@@ -20,6 +21,15 @@ fn omit_messages(cluster: &Cluster, host: &str) {
         let mut manifest = Manifest::decode(&response.manifest).unwrap();
         manifest.queue_starts.entry(QUEUE).and_modify(|start| *start = 1);
         Some(ManifestResponse { manifest: manifest.encode(), ..response })
+    });
+}
+
+/// Makes the faulty verifier alter every part that it sends.
+fn alter_parts(cluster: &Cluster) {
+    cluster.networks[FAULTY_HOST].intercept_responses::<GetSnapshotPart>(Direction::Outgoing, |_, part| {
+        let mut bytes = part.to_vec();
+        bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
+        Some(bytes.into())
     });
 }
 
@@ -80,9 +90,7 @@ fn the_only_newer_snapshot_cannot_omit_a_message_even_if_no_replay_is_possible()
 
         cluster.start_host(OPERATOR).await;
         let network = &cluster.networks[OPERATOR];
-        network.intercept_responses::<interlane_wire::storage::GetBatches>(Direction::Incoming, |_, batches| {
-            Some(vec![None; batches.len()])
-        });
+        network.intercept_responses::<GetBatches>(Direction::Incoming, |_, batches| Some(vec![None; batches.len()]));
         let (request_count, part_count) =
             (count_requests::<GetManifest>(network), count_requests::<GetSnapshotPart>(network));
         // Each attempt asks seven nodes.
@@ -193,13 +201,48 @@ fn a_peer_that_sends_oversized_parts_is_left_for_another() {
 }
 
 #[test]
+fn a_false_first_offer_does_not_stop_a_rebuild_on_a_pruned_network() {
+    rebuild_beside_faulty_source(alter_parts);
+}
+
+#[test]
+fn a_false_first_offer_does_not_force_a_replay() {
+    run_configured_cluster(
+        |config| (config.max_replay_duration, config.retention) = (Duration::ZERO, Some(Duration::from_secs(3_600))),
+        async |mut cluster| {
+            cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 1).await;
+            cluster.sleep_ms(2_000).await;
+            cluster.simulation.kill_process(OPERATOR);
+            cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 200).await;
+            cluster.wait_for_certificate(VERIFIERS[0]).await;
+            for host in VALIDATORS {
+                cluster.networks[host].intercept_requests::<GetManifest>(Direction::Outgoing, |_, _| None);
+            }
+            // The faulty verifier then has the newest snapshot, and is its only source.
+            cluster.send_payments(VERIFIERS[0], SOURCE, SOURCE, 5).await;
+            cluster.sleep_ms(10_000).await;
+            VERIFIERS[..2].iter().for_each(|host| cluster.simulation.kill_process(host));
+            alter_parts(&cluster);
+
+            cluster.start_host(OPERATOR).await;
+            // A replay would succeed, but later than any snapshot.
+            let (runtime, network) = (cluster.simulation.runtime().clone(), &cluster.networks[OPERATOR]);
+            let resume_time = runtime.now() + Duration::from_millis(500);
+            network.intercept_responses::<GetBatches>(Direction::Incoming, move |_, batches| {
+                (runtime.now() > resume_time).then_some(batches)
+            });
+            cluster.assert_first_balance(OPERATOR, 206).await;
+            let faulty = cluster.get_node_id(FAULTY_HOST);
+            assert!(network.get_chunk_count::<GetSnapshotPart>(faulty) > 0, "it was not a source");
+            assert_eq!(cluster.get_history(OPERATOR).get_import_count(), 1);
+        },
+    );
+}
+
+#[test]
 fn a_verifier_that_alters_every_part_neither_blocks_a_certificate_nor_falsifies_it() {
     run_snapshot_cluster(async |mut cluster| {
-        cluster.networks[FAULTY_HOST].intercept_responses::<GetSnapshotPart>(Direction::Outgoing, |_, part| {
-            let mut bytes = part.to_vec();
-            bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
-            Some(bytes.into())
-        });
+        alter_parts(&cluster);
         for _ in 0..2 {
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 5).await;
             cluster.send_payments(OPERATOR, SOURCE, DESTINATION, 1).await;

@@ -145,6 +145,32 @@ fn a_node_whose_checkpoints_are_late_pauses_execution_at_its_memory_budget() {
 }
 
 #[test]
+fn a_node_whose_checkpoints_are_late_keeps_its_states_near_the_memory_budget() {
+    const BUDGET_BYTES: u64 = 8 << 20;
+    let measure_peak_bytes = |state_memory_bytes| {
+        let mut peak_bytes = 0;
+        run_configured_cluster(
+            |config| {
+                (config.state_memory_bytes, config.max_replay_duration) =
+                    (state_memory_bytes, Duration::from_secs(3_600))
+            },
+            async |cluster| {
+                cluster.simulation.set_disk_full(VERIFIERS[0], true);
+                for nonce in 0..CONTRACT_COUNT {
+                    cluster.deploy_storage_contracts(nonce..nonce + 1).await;
+                    cluster.sleep_ms(60).await;
+                    peak_bytes = peak_bytes.max(cluster.nodes[VERIFIERS[0]].count_state_memory_bytes());
+                }
+            },
+        );
+        peak_bytes
+    };
+    let [limited_bytes, unlimited_bytes] = [BUDGET_BYTES as usize, usize::MAX].map(measure_peak_bytes);
+    assert!(limited_bytes <= BUDGET_BYTES * 5 / 4, "{limited_bytes} bytes, and {unlimited_bytes} without a budget");
+    assert!(unlimited_bytes > 2 * BUDGET_BYTES, "{unlimited_bytes} bytes, and {limited_bytes} with the budget");
+}
+
+#[test]
 fn a_registered_peer_pins_at_most_two_exports_until_they_are_idle() {
     run_cluster(async |mut cluster| {
         let (exporter, mut numbers) = (cluster.get_node_id(VERIFIERS[0]), Vec::new());
