@@ -18,7 +18,7 @@ use parking_lot::RwLock;
 use tokio::sync::Notify;
 
 use crate::NotReady;
-use crate::context::wait_until;
+use crate::timing::wait_until;
 
 /// The node is unready once its feed is this much, plus four block times, behind the base layer.
 const MAX_FEED_LAG: Duration = Duration::from_secs(2);

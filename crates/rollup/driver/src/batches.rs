@@ -19,10 +19,11 @@ use parking_lot::Mutex;
 use tokio::sync::{Semaphore, oneshot};
 use tracing::debug;
 
-use crate::chain::{ChainTracker, RETRY_DELAY};
 use crate::context::NodeContext;
 use crate::inputs::ChainInput;
 use crate::preparation::{Preparation, Preparer, start_preparations};
+use crate::timing::RETRY_DELAY;
+use crate::tracker::ChainTracker;
 
 /// One sequencer's announced batches that no input has named. Further ones are fetched once they are ordered.
 const MAX_UNORDERED_BYTES: usize = 32 * 1024 * 1024;

@@ -9,6 +9,9 @@ use interlane_rollup_state::AllocationLoader;
 
 use crate::memory_limit::DEFAULT_STATE_MEMORY_BYTES;
 
+/// A longer retention counts as this, which keeps the arithmetic of timestamps in range.
+const MAX_RETENTION: Duration = Duration::from_secs(1_000 * 365 * 86_400);
+
 /// The settings of a rollup node. Which chains it hosts, and in which role, follows from the registry.
 #[derive(Clone)]
 pub struct Config {
@@ -57,5 +60,10 @@ impl Config {
             checkpoint_interval: Duration::from_secs(2),
             max_replay_duration: Duration::from_secs(15),
         }
+    }
+
+    /// Returns how long a replaced state stays readable.
+    pub(crate) fn get_state_retention(&self) -> Duration {
+        self.state_retention.min(self.retention.unwrap_or(MAX_RETENTION))
     }
 }

@@ -1,12 +1,14 @@
 //! The environment that every service of a process reads: its settings, its peers and the base layer.
 
 use std::sync::Arc;
-use std::time::Duration;
 
+use interlane_execution::{ChainState, ExecutedBlock, OverwrittenValues};
 use interlane_follower::BaseClient;
 use interlane_history::StateHistory;
 use interlane_network::Network;
-use interlane_primitives::{ChainId, ChainIndex, ChainSpec, Feature, Height, NodeId, Parameters, Registry};
+use interlane_primitives::{
+    ChainId, ChainIndex, ChainSpec, Feature, Height, NodeId, Parameters, Registry, get_fault_tolerance,
+};
 use interlane_rollup_state::{ChainStore, NodeStore};
 use interlane_runtime::Runtime;
 use interlane_wire::sequencer::SequencerUpdate;
@@ -14,12 +16,26 @@ use rand::seq::SliceRandom;
 use tokio::sync::{Notify, broadcast, watch};
 
 use crate::base_monitor::BaseMonitor;
-use crate::checkpoints::Checkpoints;
 use crate::headers::FinalizedHeaders;
 use crate::{Config, StorageError};
 
 /// A replica that is further behind subscribes again, and fetches the batches that it has missed.
 const MAX_UNRELAYED_UPDATES: usize = 128;
+
+/// Coordinates the checkpoints with the other users of the stored states.
+#[derive(Default)]
+pub(crate) struct Checkpoints {
+    /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
+    pub write_lock: tokio::sync::Mutex<()>,
+    pub requested: Notify,
+}
+
+impl Checkpoints {
+    /// Starts the next checkpoint before its interval has passed, unless one is running.
+    pub fn request_checkpoint(&self) {
+        self.requested.notify_waiters();
+    }
+}
 
 /// It holds no chain and no service, so it gives a service no access to another one.
 pub(crate) struct NodeContext {
@@ -48,7 +64,11 @@ impl NodeContext {
             base: BaseMonitor::new(runtime.clone(), base_client.light_client(), network.has_upstream()),
             headers: Arc::new(FinalizedHeaders::new(base_client.clone())),
             base_client,
-            state_history: crate::past_states::open_state_history(runtime, &config)?,
+            state_history: StateHistory::open(
+                runtime,
+                runtime.open_directory("past-state")?,
+                config.get_state_retention(),
+            )?,
             states: Arc::new(NodeStore::open(runtime, config.state_memory_bytes)?),
             checkpoints: Checkpoints::default(),
             sequencer_updates: broadcast::Sender::new(MAX_UNRELAYED_UPDATES),
@@ -60,6 +80,14 @@ impl NodeContext {
     pub fn create_chain_store(&self, registry: &Registry, index: ChainIndex) -> ChainStore {
         let (network_id, load_allocation) = (self.network.network_id(), self.config.load_allocation.clone());
         ChainStore::new(self.states.clone(), network_id, registry, index, load_allocation)
+    }
+
+    /// Keeps the states that the finalized `blocks` replace. The first of them follows `parent`.
+    pub fn record_past_states<'a>(&self, mut parent: &'a ChainState, blocks: impl Iterator<Item = &'a ExecutedBlock>) {
+        for block in blocks.filter(|_| !self.config.state_retention.is_zero()) {
+            let values = OverwrittenValues::new(std::mem::replace(&mut parent, &block.state), block);
+            self.state_history.append_block(block.state.header(), values);
+        }
     }
 
     /// Returns the finalized registry.
@@ -124,6 +152,17 @@ impl NodeContext {
         registry.chains.iter().filter(|spec| self.is_assigned(&registry, spec)).map(|spec| spec.id).collect()
     }
 
+    /// Returns the verifiers of the chain at `index`, and how many of them include a correct one.
+    pub fn list_verifiers(&self, index: ChainIndex) -> (Vec<NodeId>, usize) {
+        let registry = self.get_registry();
+        let spec = &registry.chains[usize::from(index.0)];
+        let credible_count = match index {
+            ChainIndex::LEDGER => get_fault_tolerance(spec.verifiers.len()) + 1,
+            _ => spec.threshold.into(),
+        };
+        (spec.verifiers.clone(), credible_count)
+    }
+
     /// Returns the operators and verifiers of `chain` in random order.
     pub fn shuffle_chain_nodes(&self, chain: ChainId) -> Vec<NodeId> {
         let registry = self.get_registry();
@@ -132,22 +171,4 @@ impl NodeContext {
         nodes.shuffle(&mut self.runtime.create_rng());
         nodes
     }
-}
-
-/// Waits until `find` returns a value, and calls it again after each [`Notify::notify_waiters`] of `changed`.
-///
-/// A `watch` channel would wake its receivers in an order that a simulation's seed does not fix.
-pub(crate) async fn wait_until<T>(changed: &Notify, mut find: impl FnMut() -> Option<T>) -> T {
-    loop {
-        let notified = changed.notified();
-        if let Some(value) = find() {
-            return value;
-        }
-        notified.await;
-    }
-}
-
-/// Records the duration of one stage of a payment's path.
-pub(crate) fn record_stage(stage: &'static str, duration: Duration) {
-    metrics::histogram!("interlane_stage_seconds", "stage" => stage).record(duration);
 }

@@ -11,8 +11,8 @@ use interlane_wire::RequestError;
 use interlane_wire::base::PostDeliveries;
 use interlane_wire::sequencer::SubmitDeliveries;
 
-use crate::chain::ChainTracker;
 use crate::context::NodeContext;
+use crate::tracker::ChainTracker;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 

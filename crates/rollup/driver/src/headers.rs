@@ -8,7 +8,7 @@ use interlane_primitives::{BlockRef, Hash, Hashable, Header, Height, Registry};
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 
-use crate::context::wait_until;
+use crate::timing::wait_until;
 
 /// A window of finalized headers, which one feed extends upwards and which extends itself downwards on demand.
 pub(crate) struct FinalizedHeaders {

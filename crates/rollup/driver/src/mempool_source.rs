@@ -10,8 +10,8 @@ use interlane_primitives::{Hash, NodeId, Registry};
 use interlane_runtime::Instant;
 
 use crate::NotReady;
-use crate::chain::{ChainProgress, ChainTracker};
 use crate::context::NodeContext;
+use crate::tracker::{ChainProgress, ChainTracker};
 
 impl NodeSource for NodeContext {
     fn check_feed(&self) -> Result<(), NotReady> {

@@ -15,8 +15,8 @@ use interlane_signatures::compute_keccak_hashes;
 use interlane_wire::sequencer::{AnnouncedBatch, SignerHint};
 use tokio::sync::{Semaphore, oneshot};
 
-use crate::chain::ChainTracker;
 use crate::context::NodeContext;
+use crate::tracker::ChainTracker;
 
 /// One chain's jobs that are running or in the process's queue.
 const MAX_JOBS_PER_CHAIN: usize = 8;

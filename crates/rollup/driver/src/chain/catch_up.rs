@@ -13,8 +13,9 @@ use super::replay::{FeedPosition, Replay, ReplayError};
 use super::sync::{
     FailureCause, MAX_LIVE_BACKLOG, SyncAction, SyncOutcome, SyncPosition, SyncState, select_sync_action,
 };
-use super::{ChainDriver, ChainProgress, Halt, Recovery};
+use super::{ChainDriver, Halt, Recovery};
 use crate::batches::BatchError;
+use crate::tracker::ChainProgress;
 
 /// See [`crate::Config::max_replay_duration`].
 const OPERATOR_REPLAY_FACTOR: u32 = 8;

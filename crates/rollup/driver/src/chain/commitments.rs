@@ -14,8 +14,9 @@ use std::time::Duration;
 use interlane_primitives::limits::MAX_REPORT_RELEASES;
 use interlane_runtime::JobClass;
 
-use super::{ChainDriver, ChainProgress, PendingBlock};
-use crate::context::record_stage;
+use super::ChainDriver;
+use crate::timing::record_stage;
+use crate::tracker::{ChainProgress, PendingBlock};
 
 /// A verifier with at most this many unhashed blocks skips none.
 const MAX_UNSKIPPED_BACKLOG: u64 = 3;

@@ -6,7 +6,8 @@ use interlane_execution::ChainState;
 use interlane_history::BlockCommitment;
 use interlane_primitives::{Commitment, Height, InputContent};
 
-use super::{ChainDriver, ChainProgress, Halt};
+use super::{ChainDriver, Halt};
+use crate::tracker::ChainProgress;
 
 impl ChainDriver {
     /// See [`ChainProgress::get_oldest_unchecked`] for `is_replaying`.

@@ -6,9 +6,9 @@ use std::time::Duration;
 use interlane_execution::{ChainState, ExecutionError, PreparedBatch};
 use interlane_runtime::Runtime;
 
-use super::{ChainTracker, PendingBlock};
 use crate::headers::ExecutionView;
 use crate::inputs::ChainInput;
+use crate::tracker::{ChainTracker, PendingBlock};
 
 pub(super) const MAX_JOB_BLOCKS: usize = 32;
 /// A job takes no further block once its blocks have used this much gas, which is about 10 ms of transfers. A slow

@@ -6,46 +6,36 @@
 //! history that a snapshot has skipped.
 
 mod backfill;
+mod backpressure;
 mod catch_up;
 mod commitments;
 mod execution;
 mod finalization;
 mod import;
 mod job;
-mod progress;
 mod recovery;
 mod replay;
 mod sync;
-mod tracker;
-mod unpersisted;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use interlane_execution::ExecutionError;
 use interlane_history::{History, HistoryError};
 use interlane_mempool::ChainPool;
 use interlane_primitives::Commitment;
-pub(crate) use interlane_rollup_state::FinalizedBlock;
 use tokio::sync::Notify;
 use tracing::error;
 
-pub(crate) use self::backfill::register_backfill_handlers;
-pub(crate) use self::progress::{BaseRecord, ChainProgress, PendingBlock};
-pub(crate) use self::recovery::{BulkJobs, Recovery, RecoveryLimits};
-pub(crate) use self::tracker::ChainTracker;
-pub(crate) use self::unpersisted::DueCheckpoint;
+pub(crate) use self::backfill::{BLOCK_PAGE_BYTES, PART_BYTES};
+use self::recovery::Recovery;
+pub(crate) use self::recovery::RecoveryLimits;
 use crate::StorageError;
 use crate::attestation::ReportQueue;
 use crate::batches::BatchService;
 use crate::context::NodeContext;
 use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
-
-/// A chain is unready once a finalized commitment has waited this long, and one block time, for the node's own result.
-pub(crate) const MAX_CHAIN_LAG: Duration = Duration::from_secs(1);
-/// Pause before a failed request to other nodes is repeated.
-pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(50);
+use crate::tracker::ChainTracker;
 
 /// Why a chain has stopped on this node. It needs an administrator, and the process's other chains continue.
 #[derive(Debug, thiserror::Error)]

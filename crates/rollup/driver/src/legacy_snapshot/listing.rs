@@ -14,8 +14,8 @@ use interlane_wire::storage::SnapshotDescriptor;
 use tracing::warn;
 
 use super::LegacyError;
-use crate::chain::ChainTracker;
 use crate::context::NodeContext;
+use crate::tracker::ChainTracker;
 
 /// Requests for past registries that run at one time.
 const MAX_CONCURRENT_LOOKUPS: usize = 16;

@@ -18,10 +18,11 @@ use interlane_wire::storage::SnapshotDescriptor;
 use self::format::Snapshot;
 pub(crate) use self::listing::{SignerSet, list_snapshots};
 use crate::StorageError;
-use crate::chain::{BulkJobs, ChainTracker};
+use crate::bulk_jobs::BulkJobs;
 use crate::consumption::list_queues;
 use crate::context::NodeContext;
 use crate::snapshot::LoadedSnapshot;
+use crate::tracker::ChainTracker;
 
 /// Those releases made no larger one.
 const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;

@@ -4,19 +4,16 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use interlane_primitives::{Bytes, NodeId, QueueId, QueueKind};
+use interlane_primitives::{NodeId, QueueId, QueueKind};
+use interlane_rollup_state::FinalizedBlock;
 use interlane_runtime::Instant;
-use interlane_snapshot::{Export, SnapshotProvider, serve_snapshots};
+use interlane_snapshot::Export;
 use interlane_wire::RequestError;
-use interlane_wire::snapshot::{GetManifest, GetSnapshotPart, ManifestResponse, ManifestSelector, SnapshotProof};
+use interlane_wire::snapshot::{ManifestResponse, SnapshotProof};
 use tracing::{info, warn};
 
 use super::{SnapshotError, SnapshotService};
 use crate::StorageError;
-use crate::chain::FinalizedBlock;
-use crate::node::Node;
 
 /// A peer's export is released this long after its last request.
 const LEASE_DURATION: Duration = Duration::from_secs(30);
@@ -72,7 +69,7 @@ impl Exports {
     }
 
     /// Releases the expired leases, and the captured block if it is not above `certified_number`. Returns the other blocks.
-    pub fn release_unused(&mut self, certified_number: u64, now: Instant) -> Vec<u64> {
+    fn release_unused(&mut self, certified_number: u64, now: Instant) -> Vec<u64> {
         self.captured.take_if(|export| get_number(export) <= certified_number);
         self.leases.values_mut().for_each(|leases| leases.retain(|lease| now < lease.expires_at));
         self.leases.retain(|_, leases| !leases.is_empty());
@@ -81,6 +78,16 @@ impl Exports {
 }
 
 impl SnapshotService {
+    /// See [`Exports::renew_lease`].
+    pub(crate) fn renew_lease(&self, peer: NodeId, number: u64) -> Option<Arc<Export>> {
+        self.exports.lock().renew_lease(peer, number, self.node.runtime.now())
+    }
+
+    /// See [`Exports::release_unused`].
+    pub(crate) fn release_unused_exports(&self, certified_number: u64) -> Vec<u64> {
+        self.exports.lock().release_unused(certified_number, self.node.runtime.now())
+    }
+
     /// Keeps the block that a checkpoint has just stored, for the storage nodes. It blocks on the disk, and the caller holds the
     /// checkpoints' write lock.
     pub(crate) fn capture_snapshot(&self, height: u64) {
@@ -133,9 +140,12 @@ impl SnapshotService {
     }
 
     /// Returns the export of block `number`. That of an idle chain needs no capture.
-    async fn open_block(self: &Arc<Self>, peer: NodeId, number: u64) -> Result<ManifestResponse, RequestError> {
-        let pinned = self.exports.lock().renew_lease(peer, number, self.node.runtime.now());
-        let export = match pinned {
+    pub(crate) async fn open_block(
+        self: &Arc<Self>,
+        peer: NodeId,
+        number: u64,
+    ) -> Result<ManifestResponse, RequestError> {
+        let export = match self.renew_lease(peer, number) {
             Some(export) => export,
             None => {
                 let (export, _) =
@@ -148,7 +158,11 @@ impl SnapshotService {
     }
 
     /// Exports the last checkpoint, if it is above block `above_number`.
-    async fn open_newest(self: &Arc<Self>, peer: NodeId, above_number: u64) -> Result<ManifestResponse, RequestError> {
+    pub(crate) async fn open_newest(
+        self: &Arc<Self>,
+        peer: NodeId,
+        above_number: u64,
+    ) -> Result<ManifestResponse, RequestError> {
         let respond =
             |export: &Export, proof| ManifestResponse { manifest: export.manifest().manifest().encode(), proof };
         // All callers of a replica count as one peer, and must not end each other's downloads.
@@ -176,61 +190,5 @@ impl SnapshotService {
             }
         }
         Err(RequestError::Unavailable(format!("no validator proved the commitment to block {}", get_number(&export))))
-    }
-}
-
-struct Exporter(Arc<Node>);
-
-/// Answers the requests for the snapshots of the hosted chains.
-pub(crate) fn serve_exports(node: &Arc<Node>) {
-    serve_snapshots(&node.context.network, Arc::new(Exporter(node.clone())));
-}
-
-impl Exporter {
-    /// An export keeps files on disk, so only registered nodes get one. A replica serves anyone, as one peer.
-    fn identify_peer(&self, peer: NodeId) -> Result<NodeId, RequestError> {
-        match &self.0.context {
-            context if context.is_replica() => Ok(context.network.node_id()),
-            context if context.base.get_head().registry.addresses.contains_key(&peer) => Ok(peer),
-            _ => Err(RequestError::Invalid(format!("node {peer} is not in the registry"))),
-        }
-    }
-}
-
-impl SnapshotProvider for Exporter {
-    fn is_live(&self) -> bool {
-        true
-    }
-
-    fn get_manifest(
-        &self,
-        peer: NodeId,
-        GetManifest { chain, selector }: GetManifest,
-    ) -> BoxFuture<'_, Result<ManifestResponse, RequestError>> {
-        let open_export = async move {
-            let (peer, snapshots) =
-                (self.identify_peer(peer)?, self.0.require_chain(chain)?.services().snapshots.clone());
-            match selector {
-                ManifestSelector::NewestAbove(number) => snapshots.open_newest(peer, number).await,
-                ManifestSelector::Block(number) => snapshots.open_block(peer, number).await,
-                ManifestSelector::Hash(_) => {
-                    Err(RequestError::NotFound("only storage nodes have certified snapshots".into()))
-                }
-            }
-        };
-        open_export.boxed()
-    }
-
-    fn read_part(
-        &self,
-        peer: NodeId,
-        &GetSnapshotPart { chain, block_number, ref part }: &GetSnapshotPart,
-    ) -> Result<Bytes, SnapshotError> {
-        let (peer, handle) = (self.identify_peer(peer)?, self.0.require_chain(chain)?);
-        let export =
-            handle.services().snapshots.exports.lock().renew_lease(peer, block_number, self.0.context.runtime.now());
-        export
-            .ok_or_else(|| RequestError::NotFound(format!("block {block_number} of chain {chain} is not exported")))?
-            .read_part(part)
     }
 }

@@ -3,7 +3,6 @@
 //! `interlane-snapshot` has their format and their transfer.
 
 mod exports;
-mod maintenance;
 mod offers;
 
 use std::collections::BTreeMap;
@@ -16,12 +15,10 @@ pub(crate) use interlane_snapshot::{LoadedSnapshot, SnapshotError};
 use parking_lot::Mutex;
 
 use self::exports::Exports;
-pub(crate) use self::exports::serve_exports;
-pub(crate) use self::maintenance::maintain_exports;
-use crate::chain::ChainTracker;
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
 use crate::proofs::ProofService;
+use crate::tracker::ChainTracker;
 
 /// Exports and loads the snapshots of one chain.
 pub(crate) struct SnapshotService {

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use futures::future::{BoxFuture, join, select_all};
 use futures::{FutureExt, StreamExt};
-use interlane_primitives::{ChainIndex, Feature, NodeGroup, NodeId, QueueId, SnapshotId};
+use interlane_primitives::{Feature, NodeGroup, NodeId, QueueId, SnapshotId};
 use interlane_snapshot::{
     ChunkCache, Import, ProvedManifest, Sources, fetch_proved_manifests, find_credible_start, resume_download,
 };
@@ -16,7 +16,7 @@ use interlane_wire::snapshot::ManifestSelector;
 use tracing::warn;
 
 use super::{LoadedSnapshot, SnapshotError, SnapshotService};
-use crate::chain::{MAX_CHAIN_LAG, RETRY_DELAY};
+use crate::timing::{MAX_CHAIN_LAG, RETRY_DELAY};
 
 /// The progress of a download is measured for this many peer timeouts.
 const MEASURED_TIMEOUT_COUNT: u32 = 15;
@@ -114,14 +114,9 @@ impl SnapshotService {
         let peers = Vec::from_iter(self.list_sources().into_iter().filter(|peer| !excluded_peers.contains(peer)));
         let manifests = self.fetch_manifests(&peers, ManifestSelector::NewestAbove(above_number), peer_timeout);
         let (manifests, certified) = join(manifests, self.fetch_newest_certified(above_number)).await;
-        let (registry, search) = (self.node.get_registry(), Some((above_number, peer_timeout)));
-        let spec = &registry.chains[usize::from(self.chain.index().0)];
-        let credible_count = match self.chain.index() {
-            ChainIndex::LEDGER => interlane_primitives::get_fault_tolerance(spec.verifiers.len()) + 1,
-            _ => spec.threshold.into(),
-        };
-        let claims =
-            manifests.iter().filter(|(peer, _)| spec.verifiers.contains(peer)).map(|(_, proved)| &*proved.manifest);
+        let (verifiers, credible_count) = self.node.list_verifiers(self.chain.index());
+        let search = Some((above_number, peer_timeout));
+        let claims = manifests.iter().filter(|(peer, _)| verifiers.contains(peer)).map(|(_, proved)| &*proved.manifest);
         let certified_starts =
             certified.as_ref().map(|offer| offer.proved.manifest.queue_starts().clone()).unwrap_or_default();
         let get_consumed_count = |queue: QueueId| {
@@ -161,7 +156,7 @@ impl SnapshotService {
             if list_unproved().is_empty() || self.node.network.has_upstream() {
                 return Some(offer);
             }
-            warn!(chain = %spec.id, peer = %offer.peer, "a snapshot omits entries that are not proved consumed");
+            warn!(chain = %self.chain.id(), peer = %offer.peer, "a snapshot omits entries that are not proved consumed");
         }
         None
     }
@@ -171,7 +166,7 @@ impl SnapshotService {
     }
 
     /// Deletes what downloads have kept.
-    pub(super) async fn clear_chunk_cache(&self) {
+    pub(crate) async fn clear_chunk_cache(&self) {
         let (runtime, chain) = (self.node.runtime.clone(), self.chain.id());
         if let Err(error) = self.node.runtime.run_blocking(move || ChunkCache::new(&runtime, chain)?.clear()).await {
             warn!(%chain, %error, "failed to delete the chunks of a download");

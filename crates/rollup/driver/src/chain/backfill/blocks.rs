@@ -8,8 +8,7 @@ use interlane_wire::rollup::GetOlderBlocks;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
-use super::Backfill;
-use super::server::{BLOCK_PAGE_BYTES, PART_BYTES};
+use super::{BLOCK_PAGE_BYTES, Backfill, PART_BYTES};
 
 const MAX_PART_COUNT: u8 = 64;
 

@@ -7,7 +7,6 @@ mod blocks;
 mod confirmation;
 mod entries;
 mod replay;
-mod server;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,16 +15,19 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::{join, join_all};
 use interlane_history::{ChainHistory, HistoryError};
-use interlane_primitives::{ChainIndex, NodeId, get_fault_tolerance};
+use interlane_primitives::NodeId;
 use interlane_wire::Method;
 use interlane_wire::rollup::{GetHistoryStatus, HistoryStatus};
 use tokio::sync::watch;
 use tracing::{info, warn};
 
-pub(crate) use self::server::register_backfill_handlers;
-use super::{ChainDriver, RETRY_DELAY};
+use super::ChainDriver;
 use crate::context::NodeContext;
+use crate::timing::RETRY_DELAY;
 
+/// Each page becomes one segment of the history.
+pub(crate) const BLOCK_PAGE_BYTES: usize = 8 << 20;
+pub(crate) const PART_BYTES: usize = 16 << 20;
 /// Time for a peer to start or continue a response, and to finish it.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RESPONSE_TIMEOUT: Duration = Duration::from_secs(30);
@@ -191,13 +193,8 @@ impl Backfill {
 
     /// Returns the chain's other verifiers, and how many of its verifiers include a correct one.
     fn list_verifiers(&self) -> (Vec<NodeId>, usize) {
-        let (registry, index) = (self.node.get_registry(), self.driver.chain.index());
-        let spec = &registry.chains[usize::from(index.0)];
-        let credible_count = match index {
-            ChainIndex::LEDGER => get_fault_tolerance(spec.verifiers.len()) + 1,
-            _ => spec.threshold.into(),
-        };
-        (spec.verifiers.iter().copied().filter(|&peer| peer != self.node.network.node_id()).collect(), credible_count)
+        let (verifiers, credible_count) = self.node.list_verifiers(self.driver.chain.index());
+        (verifiers.into_iter().filter(|&peer| peer != self.node.network.node_id()).collect(), credible_count)
     }
 
     /// Returns the timestamp before which the node's retention keeps nothing.

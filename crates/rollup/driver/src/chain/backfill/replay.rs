@@ -8,17 +8,19 @@ use interlane_execution::ChainState;
 use interlane_follower::FetchError;
 use interlane_history::{BlockCommitment, HistoryError, ReplayedBlock};
 use interlane_primitives::{ChainIndex, SnapshotId};
+use interlane_rollup_state::FinalizedBlock;
 use interlane_wire::base::{ChainFilter, GetBaseStatus};
 use tokio::sync::OwnedMutexGuard;
 use tracing::{info, warn};
 
 use super::Backfill;
 use crate::StorageError;
+use crate::bulk_jobs::BulkJobs;
 use crate::chain::replay::{FeedPosition, Replay, ReplayError};
-use crate::chain::{BulkJobs, FinalizedBlock, RETRY_DELAY};
 use crate::context::NodeContext;
 use crate::legacy_snapshot::{self, SignerSet};
 use crate::snapshot::{LoadedSnapshot, SnapshotError};
+use crate::timing::RETRY_DELAY;
 
 /// Lets a peer that is briefly silent make the replay unnecessary.
 const START_DELAY: Duration = Duration::from_secs(2);

@@ -14,17 +14,19 @@ use interlane_execution::{ChainState, ExecutionError, PreparedBatch, UnpreparedB
 use interlane_follower::{FeedError, FetchError};
 use interlane_network::NetworkError;
 use interlane_primitives::{Batch, Commitment, Hash, Height};
+use interlane_rollup_state::FinalizedBlock;
 use interlane_runtime::Task;
 use interlane_wire::RequestError;
 
 pub(super) use self::reader::FeedPosition;
 use self::reader::{FeedEnd, SpanReader};
 use super::job::{ExecutionJob, HashingPolicy, MAX_JOB_BLOCKS, ReadyInput};
-use super::recovery::BulkJobs;
-use super::{ChainDriver, FinalizedBlock, Halt, PendingBlock};
+use super::{ChainDriver, Halt};
 use crate::batches::{BatchError, list_batches};
+use crate::bulk_jobs::BulkJobs;
 use crate::headers::ExecutionView;
 use crate::inputs::ChainInput;
+use crate::tracker::PendingBlock;
 
 /// Spans whose batches are fetched and recovered ahead of execution.
 const PREFETCHED_SPANS: usize = 3;

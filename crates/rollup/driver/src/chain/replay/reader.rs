@@ -7,12 +7,13 @@ use std::sync::Arc;
 use interlane_execution::ChainState;
 use interlane_follower::{BaseBlock, BaseFeed, InputReader};
 use interlane_primitives::{Batch, BlockInput, BlockRef, Commitment, Hash, Height, InputCursor};
+use interlane_rollup_state::FinalizedBlock;
 use interlane_wire::base::ChainFilter;
 use tracing::warn;
 
 use super::archived::{ArchivedItem, ArchivedLog};
 use super::{ReplayError, Span};
-use crate::chain::{ChainDriver, FinalizedBlock};
+use crate::chain::ChainDriver;
 use crate::headers::FinalizedHeaders;
 use crate::inputs::{ChainInput, get_window_length};
 

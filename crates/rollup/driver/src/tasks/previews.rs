@@ -12,8 +12,8 @@ use interlane_wire::sequencer::{SequencerUpdate, SubscribeSequencer};
 use tracing::debug;
 
 use crate::batches::add_announced_batches;
-use crate::chain::RETRY_DELAY;
 use crate::node::Node;
+use crate::timing::RETRY_DELAY;
 
 /// How long a replaced subscription continues, so that no update is lost before its successor is open.
 const OVERLAP_DURATION: Duration = Duration::from_millis(500);

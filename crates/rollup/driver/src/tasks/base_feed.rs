@@ -9,8 +9,7 @@ use interlane_primitives::Height;
 use interlane_wire::base::ChainFilter;
 use tracing::warn;
 
-use crate::ChainHandle;
-use crate::node::Node;
+use crate::node::{ChainHandle, Node};
 
 /// A base feed, and the chains that receive its blocks.
 struct ChainFeed {

@@ -1,85 +1,23 @@
-//! Periodic work: gauges, expiry of cached batches and states, and pruning.
+//! Deletes the blocks, outbox entries and states that have outlived their retention.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_history::ChainHistory;
-use interlane_primitives::{ChainId, QueueId};
-use metrics::gauge;
+use interlane_primitives::QueueId;
 use tracing::warn;
 
+use crate::StorageError;
 use crate::consumption::list_queues;
+use crate::context::NodeContext;
 use crate::node::Node;
 use crate::retention::RetentionClock;
-use crate::{ChainHandle, StorageError};
 
-const GAUGE_INTERVAL: Duration = Duration::from_millis(500);
 /// Samples of the consumed counts in one retention period.
 const CONSUMPTION_SAMPLE_COUNT: u32 = 16;
 /// Without retention, the time between samples doubles from the first value to the second.
 const ARCHIVE_SAMPLE_INTERVALS: (Duration, Duration) = (Duration::from_secs(60), Duration::from_secs(3_600));
-
-pub(crate) async fn update_gauges(node: Arc<Node>) {
-    let batch_lifetime = Duration::from_secs(5) + 2 * node.context.parameters.finality_wait();
-    let (mut reported_ids, mut stalled_at) = (BTreeSet::new(), None);
-    loop {
-        node.context.runtime.sleep(GAUGE_INTERVAL).await;
-        // Batches of deliveries wait for finality, however long that takes. One that is missing stops all previews.
-        let (now, head) = (node.context.runtime.now(), node.context.base.get_head());
-        let unfinalized_count = head.header.height - head.header.finalized.height;
-        if unfinalized_count > node.context.parameters.finality_depth {
-            stalled_at = Some(now);
-        } else if stalled_at.is_none_or(|stalled_at| now > stalled_at + batch_lifetime) {
-            node.batches.remove_expired(now, batch_lifetime);
-        }
-        node.context.states.record_metrics();
-        let handles = node.list_chains();
-        let hosted_ids = BTreeSet::from_iter(handles.iter().map(ChainHandle::id));
-        reported_ids.difference(&hosted_ids).copied().for_each(clear_gauges);
-        reported_ids = hosted_ids;
-        for handle in handles {
-            handle.services().proofs.expire_proved_state();
-            record_gauges(&handle);
-        }
-    }
-}
-
-/// The exporter cannot remove a series. Prometheus ignores NaN in comparisons, `min` and `max`.
-fn clear_gauges(id: ChainId) {
-    let labels = [("chain", id.to_string())];
-    for name in
-        ["interlane_rollup_halted", "interlane_rollup_pool_transactions", "interlane_rollup_deferred_transactions"]
-    {
-        gauge!(name, &labels).set(0);
-    }
-    for name in [
-        "interlane_rollup_ready",
-        "interlane_rollup_backfill_pending",
-        "interlane_rollup_base_fee",
-        "interlane_rollup_gas_backlog_seconds",
-        "interlane_rollup_finalized_block_number",
-        "interlane_rollup_unexecuted_blocks",
-        "interlane_rollup_uncommitted_blocks",
-    ] {
-        gauge!(name, &labels).set(f64::NAN);
-    }
-}
-
-fn record_gauges(handle: &ChainHandle) {
-    let labels = [("chain", handle.id().to_string())];
-    gauge!("interlane_rollup_ready", &labels).set(u8::from(handle.tracker().check_operational().is_ok()));
-    let is_backfill_pending = handle.get_history().is_ok_and(ChainHistory::is_backfill_pending);
-    gauge!("interlane_rollup_backfill_pending", &labels).set(u8::from(is_backfill_pending));
-    handle.pool().record_gauges();
-    let progress = handle.tracker().read_progress();
-    let input_number = progress.inputs().get_confirmed_tip().number;
-    gauge!("interlane_rollup_finalized_block_number", &labels).set(progress.get_finalized_number() as f64);
-    gauge!("interlane_rollup_unexecuted_blocks", &labels)
-        .set(input_number.saturating_sub(progress.get_tip_number()) as f64);
-    gauge!("interlane_rollup_uncommitted_blocks", &labels)
-        .set(input_number.saturating_sub(progress.get_committed_number()) as f64);
-}
 
 /// Returns the history of each hosted queue, and a lower bound of its resolved entries.
 async fn fetch_resolved_counts(node: &Arc<Node>) -> (BTreeMap<QueueId, ChainHistory>, BTreeMap<QueueId, u64>) {
@@ -144,6 +82,23 @@ pub(crate) async fn prune_history(node: Arc<Node>, retention: Duration) {
         };
         if let Err(error) = node.context.runtime.run_blocking(prune_all).await {
             warn!(%error, "failed to prune the history");
+        }
+    }
+}
+
+pub(crate) async fn remove_expired_states(context: Arc<NodeContext>) {
+    let retention = context.config.get_state_retention();
+    let mut clock = RetentionClock::new(retention);
+    loop {
+        context.runtime.sleep((retention / 16).clamp(Duration::from_secs(1), Duration::from_secs(60))).await;
+        // The genesis or an old head would hold the cutoff back for a whole retention period.
+        if context.base.check_feed().is_err() {
+            continue;
+        }
+        let before_ms = clock.update_cutoff_ms(context.base.get_finalized().header.timestamp_ms, context.runtime.now());
+        let history = context.state_history.clone();
+        if let Err(error) = context.runtime.run_blocking(move || history.remove_before(before_ms)).await {
+            warn!(%error, "failed to delete old states");
         }
     }
 }

@@ -5,30 +5,14 @@ use std::sync::Arc;
 use interlane_execution::ChainState;
 use interlane_rollup_state::ChainCheckpoint;
 use rand::Rng;
-use tokio::sync::Notify;
 use tracing::{error, warn};
 
 use crate::StorageError;
-use crate::chain::{ChainProgress, DueCheckpoint};
 use crate::node::Node;
+use crate::tracker::{ChainProgress, DueCheckpoint};
 
 /// The head of an idle chain, in which only the resume height changes, is written at one checkpoint in this many.
 const IDLE_CHECKPOINT_PERIOD: u64 = 16;
-
-/// Coordinates the checkpoints with the other users of the stored states.
-#[derive(Default)]
-pub(crate) struct Checkpoints {
-    /// Held from reading a chain's progress until that is written, so that a snapshot cannot come in between.
-    pub write_lock: tokio::sync::Mutex<()>,
-    requested: Notify,
-}
-
-impl Checkpoints {
-    /// Starts the next checkpoint before its interval has passed, unless one is running.
-    pub fn request_checkpoint(&self) {
-        self.requested.notify_waiters();
-    }
-}
 
 /// Runs a checkpoint at a fixed interval. After a failure, the next one covers its blocks.
 pub(crate) async fn write_checkpoints(node: Arc<Node>) {

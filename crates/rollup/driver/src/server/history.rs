@@ -10,19 +10,17 @@ use interlane_wire::rollup::{
 use interlane_wire::{Method, RequestError};
 use tokio::sync::Semaphore;
 
+use super::check_count;
+use crate::chain::{BLOCK_PAGE_BYTES, PART_BYTES};
 use crate::node::Node;
-use crate::server::check_count;
 
-/// Each page becomes one segment of the history.
-pub(super) const BLOCK_PAGE_BYTES: usize = 8 << 20;
-pub(super) const PART_BYTES: usize = 16 << 20;
 const ENTRY_PAGE_BYTES: usize = 1 << 20;
 /// A page has fewer blocks, because each takes more than 128 bytes.
 const MAX_SUMMARY_COUNT: usize = BLOCK_PAGE_BYTES / 128;
 /// Requests of each method that a node reads at one time.
 const MAX_READ_JOBS: usize = 4;
 
-pub(crate) fn register_backfill_handlers(node: &Arc<Node>) {
+pub(super) fn register_handlers(node: &Arc<Node>) {
     serve_reads(node, |request: &GetOlderBlocks| request.chain, read_block_page);
     serve_reads(node, |request: &GetBlockSummaries| request.chain, read_summaries);
     serve_reads(node, |request: &GetOlderEntries| request.queue.producer, read_entry_page);
@@ -37,7 +35,7 @@ pub(crate) fn register_backfill_handlers(node: &Arc<Node>) {
     });
 }
 
-/// Answers `M` with `read`, which blocks on the disk.
+/// Serves `M` with `read`, which blocks on the disk.
 fn serve_reads<M: Method>(
     node: &Arc<Node>,
     get_chain: fn(&M) -> ChainId,

@@ -20,8 +20,7 @@ pub(crate) async fn maintain_exports(node: Arc<Node>) {
         }
         for handle in handles {
             let certified_number = table.get_snapshots(handle.index()).last().map_or(0, |id| id.block_number);
-            let exported_numbers =
-                handle.services().snapshots.exports.lock().release_unused(certified_number, context.runtime.now());
+            let exported_numbers = handle.services().snapshots.release_unused_exports(certified_number);
             // Before that, the rules and the verifiers may be old ones.
             if handle.check_ready().is_err() {
                 continue;

@@ -1,30 +1,24 @@
 //! The proved outcomes of a channel's messages, for a node that hosts its source but not its destination.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use interlane_channel::ProvenDelivery;
 use interlane_follower::verify_channel_proofs;
-use interlane_network::PeerPermits;
 use interlane_primitives::{
     BlockRef, ChainId, Hash, Height, NetworkId, NodeId, QueueEntries, QueueId, QueueKind, ReturnReason,
 };
-use interlane_wire::RequestError;
-use interlane_wire::rollup::{ChannelOutcomes, ChannelProofs, GetOutcomes, QueueRange};
+use interlane_wire::rollup::{ChannelOutcomes, GetOutcomes};
 
-use crate::RollupHandle;
-use crate::node::Node;
+use super::RollupHandle;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(1);
-/// Anyone can request returns, and their jobs share the blocking threads with checkpoints and replays.
-const MAX_RETURN_JOBS: usize = 8;
 
 /// What a destination has finalized. A message below `decided_count` has executed, unless it is in `returns` or has an
 /// earlier return than those that were requested.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RemoteOutcomes {
     pub decided_count: u64,
-    /// Whether `decided_count` is the destination's counter. It is lower if the answer could not hold all returns.
+    /// Whether `decided_count` is the destination's counter. It is lower if the response could not hold all returns.
     pub is_complete: bool,
     /// By increasing nonce.
     pub returns: Vec<(u64, ReturnReason)>,
@@ -58,8 +52,8 @@ impl RollupHandle {
         first_return: u64,
     ) -> Option<RemoteOutcomes> {
         let (node, request) = (&self.0.context, GetOutcomes { header, source, destination, first_return });
-        let answer = node.network.call(peer, &request, CALL_TIMEOUT).await.ok()?;
-        let height = match &answer {
+        let response = node.network.call(peer, &request, CALL_TIMEOUT).await.ok()?;
+        let height = match &response {
             ChannelOutcomes::NoReturns(proofs) => proofs.header.height,
             ChannelOutcomes::Returns(delivery) => delivery.header.height,
         };
@@ -71,18 +65,18 @@ impl RollupHandle {
         // The peer's finalized header can be newer than this node's. An older one is not fetched.
         node.runtime.timeout(CALL_TIMEOUT, self.wait_for_finality(height)).await.ok()?;
         let (hash, header) = node.headers.get_header(height)?;
-        verify_outcomes(node.network.network_id(), request, answer, hash, header.chains_root)
+        verify_outcomes(node.network.network_id(), request, response, hash, header.chains_root)
     }
 }
 
 fn verify_outcomes(
     network_id: NetworkId,
     GetOutcomes { source, destination, first_return, .. }: GetOutcomes,
-    answer: ChannelOutcomes,
+    response: ChannelOutcomes,
     header_hash: Hash,
     chains_root: Hash,
 ) -> Option<RemoteOutcomes> {
-    match answer {
+    match response {
         ChannelOutcomes::NoReturns(proofs) => {
             let record = proofs.channels.first()?.record;
             let is_proved = record.peer == source && verify_channel_proofs(&proofs, destination, chains_root);
@@ -110,31 +104,4 @@ fn verify_outcomes(
             })
         }
     }
-}
-
-pub(crate) fn register_handler(node: &Arc<Node>) {
-    let (server, permits) = (node.clone(), Arc::new(PeerPermits::new(MAX_RETURN_JOBS, MAX_RETURN_JOBS)));
-    node.context
-        .network
-        .serve_calls(move |peer, request| prove_outcomes(server.clone(), permits.clone(), peer, request));
-}
-
-async fn prove_outcomes(
-    node: Arc<Node>,
-    permits: Arc<PeerPermits>,
-    peer: NodeId,
-    request: GetOutcomes,
-) -> Result<ChannelOutcomes, RequestError> {
-    let GetOutcomes { header, source, destination, first_return } = request;
-    let outbox = node.require_chain(destination)?.services().proofs.get_committed_outbox(Some(header)).await?;
-    let registry = node.context.get_registry();
-    let channel = registry.find_chain(source).and_then(|(index, _)| outbox.state.channels().prove_record(index));
-    if channel.as_ref().is_none_or(|channel| channel.record.returns.leaf_count <= first_return) {
-        let proofs = ChannelProofs { header: outbox.header, chain: outbox.chain, channels: Vec::from_iter(channel) };
-        return Ok(ChannelOutcomes::NoReturns(Box::new(proofs)));
-    }
-    let queue = QueueId { producer: destination, consumer: source, kind: QueueKind::Returns };
-    let _permit = permits.acquire_permit(&node.context.network, peer).await;
-    let build = move || outbox.build_delivery(&registry, QueueRange { queue, start: first_return, end: u64::MAX });
-    node.context.runtime.run_blocking(build).await.map(ChannelOutcomes::Returns)
 }

@@ -1,4 +1,8 @@
-//! Assembles the services of each hosted chain, and starts the process-wide tasks.
+//! Assembles the services of each hosted chain.
+
+mod handle;
+mod past_states;
+mod remote_outcomes;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -8,18 +12,23 @@ use interlane_history::History;
 use interlane_mempool::{ChainPool, Mempool};
 use interlane_network::{Network, PeerPermits};
 use interlane_primitives::{ChainId, ChainIndex, Registry};
+use interlane_wire::RequestError;
 use parking_lot::RwLock;
 use tokio::sync::Notify;
 use tracing::info;
 
+pub use self::handle::{ChainHandle, RollupHandle};
+pub use self::past_states::PastState;
+pub use self::remote_outcomes::RemoteOutcomes;
 use crate::attestation::ReportQueue;
 use crate::batches::{BatchCache, BatchService};
-use crate::chain::{ChainDriver, ChainTracker, DriverDependencies, RecoveryLimits};
+use crate::chain::{ChainDriver, DriverDependencies, RecoveryLimits};
 use crate::consumption::ConsumedCounts;
 use crate::context::NodeContext;
 use crate::proofs::ProofService;
 use crate::snapshot::SnapshotService;
-use crate::{ChainHandle, Config, RollupHandle, StorageError};
+use crate::tracker::ChainTracker;
+use crate::{Config, StorageError};
 
 /// The process-wide resources and the hosted chains. Only process-wide tasks hold it, and no chain's service does.
 pub(crate) struct Node {
@@ -28,7 +37,7 @@ pub(crate) struct Node {
     pub mempool: Arc<Mempool>,
     pub history: Arc<History>,
     pub consumed: Arc<ConsumedCounts>,
-    reports: Arc<ReportQueue>,
+    pub reports: Arc<ReportQueue>,
     recovery_limits: Arc<RecoveryLimits>,
     export_permits: Arc<PeerPermits>,
     chains: RwLock<BTreeMap<ChainId, Arc<ChainServices>>>,
@@ -46,56 +55,38 @@ pub(crate) struct ChainServices {
     driver: Arc<ChainDriver>,
 }
 
-/// Opens the node's storage, registers its handlers on `network` and starts its tasks.
-///
-/// It returns before the chains have caught up; see [`RollupHandle::check_ready`].
-pub fn start(network: &Network, base_client: BaseClient, config: Config) -> Result<RollupHandle, StorageError> {
-    let runtime = network.runtime();
-    let history = History::open(runtime, network.network_id())?;
-    let mempool_config = interlane_mempool::Config {
-        genesis: config.genesis.clone(),
-        is_replica: config.replicated_chains.is_some(),
-        pool_capacity_bytes: config.pool_capacity_bytes,
-        deferred_capacity_bytes: config.deferred_capacity_bytes,
-        gap_timeout: config.gap_timeout,
-    };
-    let context = Arc::new(NodeContext::new(network, base_client, config)?);
-    let node = Arc::new(Node {
-        batches: Arc::default(),
-        mempool: Mempool::start(network, context.clone(), mempool_config),
-        history: Arc::new(history),
-        consumed: Arc::new(ConsumedCounts::new(context.clone())),
-        reports: Arc::default(),
-        recovery_limits: Arc::default(),
-        export_permits: Arc::new(PeerPermits::new(1, 1)),
-        chains: RwLock::default(),
-        chains_changed: Notify::new(),
-        context,
-    });
-    node.apply_registry(&node.context.get_registry());
-    crate::server::register_handlers(&node);
-    runtime.spawn(crate::base::follow_base(node.clone()));
-    let context = node.context.clone();
-    runtime.spawn(async move { context.base.correct_lag(&context.network, &context.base_client).await });
-    runtime.spawn(crate::previews::follow_sequencers(node.clone()));
-    runtime.spawn(crate::attestation::post_attestations(node.context.clone(), node.reports.clone()));
-    runtime.spawn(crate::checkpoints::write_checkpoints(node.clone()));
-    runtime.spawn(crate::migration::finish_migration(node.clone()));
-    runtime.spawn(node.context.states.clone().scan_files(runtime));
-    runtime.spawn(crate::maintenance::update_gauges(node.clone()));
-    runtime.spawn(crate::past_states::remove_expired_states(node.context.clone()));
-    runtime.spawn(crate::snapshot::maintain_exports(node.clone()));
-    if let Some(retention) = node.context.config.retention {
-        runtime.spawn(crate::maintenance::prune_history(node.clone(), retention));
-    } else {
-        runtime.spawn(crate::maintenance::sample_resolved_counts(node.clone()));
-    }
-    Ok(RollupHandle(node))
-}
-
 impl Node {
+    /// Opens the storage. The node hosts no chain before [`Self::apply_registry`].
+    pub fn open(network: &Network, base_client: BaseClient, config: Config) -> Result<Arc<Self>, StorageError> {
+        let history = History::open(network.runtime(), network.network_id())?;
+        let mempool_config = interlane_mempool::Config {
+            genesis: config.genesis.clone(),
+            is_replica: config.replicated_chains.is_some(),
+            pool_capacity_bytes: config.pool_capacity_bytes,
+            deferred_capacity_bytes: config.deferred_capacity_bytes,
+            gap_timeout: config.gap_timeout,
+        };
+        let context = Arc::new(NodeContext::new(network, base_client, config)?);
+        Ok(Arc::new(Self {
+            batches: Arc::default(),
+            mempool: Mempool::start(network, context.clone(), mempool_config),
+            history: Arc::new(history),
+            consumed: Arc::new(ConsumedCounts::new(context.clone())),
+            reports: Arc::default(),
+            recovery_limits: Arc::default(),
+            export_permits: Arc::new(PeerPermits::new(1, 1)),
+            chains: RwLock::default(),
+            chains_changed: Notify::new(),
+            context,
+        }))
+    }
+
     pub fn get_chain(self: &Arc<Self>, id: ChainId) -> Option<ChainHandle> {
         Some(ChainHandle::new(self.clone(), self.chains.read().get(&id)?.clone()))
+    }
+
+    pub fn require_chain(self: &Arc<Self>, chain: ChainId) -> Result<ChainHandle, RequestError> {
+        self.get_chain(chain).ok_or_else(|| RequestError::NotFound(format!("this node does not host chain {chain}")))
     }
 
     pub fn list_chains(self: &Arc<Self>) -> Vec<ChainHandle> {

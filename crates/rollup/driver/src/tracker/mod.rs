@@ -1,20 +1,25 @@
 //! Shares one chain's [`ChainProgress`] between its services, and signals every change to those that wait for one.
 
+mod progress;
+mod unpersisted;
+
 use std::sync::{Arc, OnceLock};
 
 use interlane_execution::ChainState;
 use interlane_follower::BaseEvent;
 use interlane_history::ChainHistory;
 use interlane_primitives::{BlockRef, ChainId, ChainIndex, ChainRecord, Inclusion, NodeId};
-use interlane_rollup_state::ChainStore;
+use interlane_rollup_state::{ChainStore, FinalizedBlock};
 use interlane_runtime::{CpuShare, JobClass};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard};
 use tokio::sync::futures::Notified;
 use tokio::sync::{Notify, watch};
 
-use super::{BaseRecord, ChainProgress, FinalizedBlock};
+pub(crate) use self::progress::{BaseRecord, ChainProgress, PendingBlock};
+pub(crate) use self::unpersisted::DueCheckpoint;
 use crate::NotReady;
-use crate::context::{NodeContext, wait_until};
+use crate::context::NodeContext;
+use crate::timing::{MAX_EXECUTION_LAG, wait_until};
 
 /// The lock of `progress` and that of the chain's pool are never held together.
 pub(crate) struct ChainTracker {
@@ -136,7 +141,7 @@ impl ChainTracker {
     }
 
     /// Closes every receiver of [`Self::subscribe_finalized`], including later ones.
-    pub(super) fn close_subscriptions(&self) {
+    pub fn close_subscriptions(&self) {
         self.finalized_sender.lock().take();
     }
 
@@ -160,7 +165,7 @@ impl ChainTracker {
         self.update_progress(|progress| progress.reset_state(block));
     }
 
-    pub(super) fn set_history(&self, history: ChainHistory) {
+    pub fn set_history(&self, history: ChainHistory) {
         self.history.get_or_init(|| history);
     }
 
@@ -187,7 +192,7 @@ impl ChainTracker {
         Ok(())
     }
 
-    pub(super) fn record_history_copy(&self, import_count: u64) {
+    pub fn record_history_copy(&self, import_count: u64) {
         *self.copied_import_count.lock() = Some(import_count);
     }
 
@@ -227,8 +232,10 @@ impl ChainTracker {
             let number = expected.min(progress.inputs().get_confirmed_tip().number);
             (progress.find_common_number()? >= number).then_some(())
         });
-        self.node.runtime.timeout(super::progress::MAX_EXECUTION_LAG, execution).await.map_err(|_| {
-            NotReady::ExecutionBehind { chain: self.id, expected, actual: self.progress.read().get_tip_number() }
+        self.node.runtime.timeout(MAX_EXECUTION_LAG, execution).await.map_err(|_| NotReady::ExecutionBehind {
+            chain: self.id,
+            expected,
+            actual: self.progress.read().get_tip_number(),
         })
     }
 

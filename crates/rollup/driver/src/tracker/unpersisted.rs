@@ -4,8 +4,7 @@ use std::sync::Arc;
 
 use interlane_execution::StateChanges;
 use interlane_primitives::Height;
-
-use super::FinalizedBlock;
+use interlane_rollup_state::FinalizedBlock;
 
 /// The block that is committed at a snapshot's base height.
 struct SnapshotBlock {

@@ -1,60 +1,27 @@
-//! Answers `wire::rollup`: channel records and deliveries for relayers, and snapshots for other rollup nodes.
+//! Publishes and proves the channel records of the hosted chains.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use interlane_channel::Channels;
-use interlane_network::{PeerPermits, Publisher};
+use interlane_network::Publisher;
 use interlane_primitives::limits::MAX_CHAINS;
-use interlane_primitives::{BlockRef, ChainId, ChainIndex, Delivery, NodeId, codec};
+use interlane_primitives::{BlockRef, ChainIndex};
 use interlane_wire::RequestError;
 use interlane_wire::base::ChainFilter;
-use interlane_wire::rollup::{
-    ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, GetDeliveries, MAX_REQUESTED_RANGES, QueueRange,
-    SubscribeChannels,
-};
+use interlane_wire::rollup::{ChainChannels, ChannelProofs, ChannelsUpdate, GetChannels, SubscribeChannels};
 
-use crate::ChainHandle;
-use crate::chain::MAX_CHAIN_LAG;
-use crate::node::Node;
+use super::check_count;
+use crate::node::{ChainHandle, Node};
 
-/// Deliveries in one response. The remaining ranges are refused as retryable.
-const MAX_DELIVERIES_BYTES: usize = 16 * 1024 * 1024;
-/// Anyone can request deliveries, and their jobs share the blocking threads with checkpoints and replays.
-const MAX_DELIVERY_JOBS: usize = 32;
-
-pub(crate) fn register_handlers(node: &Arc<Node>) {
-    crate::remote_outcomes::register_handler(node);
-    crate::chain::register_backfill_handlers(node);
+pub(super) fn register_handlers(node: &Arc<Node>) {
+    let (network, server) = (&node.context.network, node.clone());
+    network.serve_subscriptions(move |_, request, publisher| publish_channels(server.clone(), request, publisher));
     let server = node.clone();
-    node.context
-        .network
-        .serve_subscriptions(move |_, request, publisher| publish_channels(server.clone(), request, publisher));
-    let server = node.clone();
-    node.context.network.serve_calls(move |_, request| prove_channels(server.clone(), request));
-    let server = node.clone();
-    let permits = Arc::new(PeerPermits::new(MAX_DELIVERY_JOBS, MAX_DELIVERY_JOBS));
-    node.context
-        .network
-        .serve_calls(move |peer, request| build_deliveries(server.clone(), permits.clone(), peer, request));
-    crate::snapshot::serve_exports(node);
-}
-
-impl Node {
-    pub fn require_chain(self: &Arc<Self>, chain: ChainId) -> Result<ChainHandle, RequestError> {
-        self.get_chain(chain).ok_or_else(|| RequestError::NotFound(format!("this node does not host chain {chain}")))
-    }
-}
-
-pub(crate) fn check_count(name: &str, actual: usize, maximum: usize) -> Result<(), RequestError> {
-    if actual > maximum {
-        return Err(RequestError::Invalid(format!("too many {name}: expected at most {maximum}, actual {actual}")));
-    }
-    Ok(())
+    network.serve_calls(move |_, request| prove_channels(server.clone(), request));
 }
 
 /// A slow subscriber receives merged changes, so it holds no queue.
@@ -138,39 +105,4 @@ async fn prove_channels(node: Arc<Node>, request: GetChannels) -> Result<Channel
     let records = channels.iter_records().filter(|(_, record)| peers.contains(&record.peer));
     let channels = records.filter_map(|(index, _)| channels.prove_record(index)).collect();
     Ok(ChannelProofs { header: outbox.header, chain: outbox.chain, channels })
-}
-
-async fn build_deliveries(
-    node: Arc<Node>,
-    permits: Arc<PeerPermits>,
-    peer: NodeId,
-    GetDeliveries { header, ranges }: GetDeliveries,
-) -> Result<Vec<Result<Arc<Delivery>, RequestError>>, RequestError> {
-    check_count("ranges", ranges.len(), MAX_REQUESTED_RANGES)?;
-    // The caller's feed can be ahead of this node's.
-    let height = header.map_or(0, |header| header.height);
-    if node.context.runtime.timeout(MAX_CHAIN_LAG, node.context.base.wait_for_height(height)).await.is_err() {
-        return Err(RequestError::Unavailable("this node has not reached the requested header".into()));
-    }
-    let producers = BTreeSet::from_iter(ranges.iter().map(|range| range.queue.producer));
-    let outboxes = join_all(producers.into_iter().map(|chain| {
-        let handle = node.require_chain(chain);
-        async move { (chain, async { handle?.services().proofs.get_committed_outbox(header).await }.await) }
-    }));
-    let (outboxes, registry) = (BTreeMap::from_iter(outboxes.await), node.context.get_registry());
-    let mut response_bytes = 0;
-    let build_delivery = move |range: QueueRange| {
-        if response_bytes > MAX_DELIVERIES_BYTES {
-            return Err(RequestError::Unavailable(format!("the response has reached {MAX_DELIVERIES_BYTES} bytes")));
-        }
-        let delivery =
-            outboxes[&range.queue.producer].as_ref().map_err(RequestError::clone)?.build_delivery(&registry, range)?;
-        response_bytes += codec::get_encoded_length(&delivery);
-        Ok(delivery)
-    };
-    if ranges.is_empty() {
-        return Ok(Vec::new());
-    }
-    let _permit = permits.acquire_permit(&node.context.network, peer).await;
-    Ok(node.context.runtime.run_blocking(move || ranges.into_iter().map(build_delivery).collect()).await)
 }

@@ -15,8 +15,8 @@ use interlane_wire::RequestError;
 use interlane_wire::sequencer::SequencerUpdate;
 use tokio::sync::{broadcast, watch};
 
-use crate::chain::ChainTracker;
-use crate::node::{ChainServices, Node};
+use super::{ChainServices, Node};
+use crate::tracker::ChainTracker;
 use crate::{AdmissionError, DroppedTransaction, FeeQuote, HeaderAge, NotReady, ProvedState, deliveries};
 
 /// A running rollup node. Clones are cheap.
