@@ -15,6 +15,7 @@ mod health;
 mod job_class;
 mod job_pool;
 mod priority;
+mod record;
 mod scan;
 mod segment_log;
 #[cfg(feature = "simulation")]
@@ -36,6 +37,7 @@ pub use health::{Damage, DiskHealth, ResourceError, catch_panic, is_panic_caught
 pub use job_class::{CpuShare, JobClass};
 pub use job_pool::start_job_threads;
 pub use priority::{Priority, add_thread_niceness};
+pub use record::RecordFormat;
 pub use scan::{FIRST_SCAN_DELAY, SCAN_INTERVAL, START_CHECK_BYTES, Scan, SegmentScan, scan_store, start_store_scan};
 pub use segment_log::{RecordLocation, SegmentLog};
 pub use socket::{LinkFilter, Listener, Socket, SocketReader, SocketWriter, TransferDirection, get_host_prefix};

@@ -1,24 +1,22 @@
 //! The write-ahead log, which all states share so that a commit takes one sync.
 //!
-//! A segment is named by the position of its first byte. A record is its length, a checksum that its position seeds,
-//! and its payload.
+//! A segment is named by the position of its first byte. A record's checksum is seeded with its position.
 
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use interlane_runtime::{File, decode_with_checksum, encode_with_checksum};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use interlane_runtime::{File, RecordFormat, decode_with_checksum, encode_with_checksum};
 
 use crate::files::Files;
 
 /// The number of bytes that were logged before a record, including the deleted ones.
 pub type LogPosition = u64;
+type Format = RecordFormat<8>;
 
 const SEGMENT_SUFFIX: &str = ".log";
 const END_FILE_NAME: &str = "log-end";
-const RECORD_HEADER_BYTES: usize = 2 * size_of::<u64>();
 
 pub struct Log {
     files: Arc<Files>,
@@ -56,9 +54,9 @@ impl Log {
             let file = files.directory.open_file(&format_segment_name(segment))?;
             let mut bytes = files.read_range(&*file, || format_segment_name(segment), 0..file.get_length()?)?;
             let mut records = Vec::new();
-            while let Some(payload) = take_record(&mut bytes, end) {
+            while let Some((payload, _)) = Format::split_record(&mut bytes, end) {
                 let position = end;
-                end += (RECORD_HEADER_BYTES + payload.len()) as u64;
+                end += (Format::HEADER_BYTES + payload.len()) as u64;
                 records.push((position, payload));
             }
             visit(records)?;
@@ -92,8 +90,8 @@ impl Log {
             self.segments.push_back(self.end);
             self.last_segment = None;
         }
-        let header = [payload.len() as u64, xxh3_64_with_seed(payload, self.end)].map(u64::to_le_bytes);
-        let (record, file) = ([header.as_flattened(), payload].concat(), self.open_last_segment()?);
+        let (mut record, file) = (Vec::new(), self.open_last_segment()?);
+        Format::encode_record(payload, self.end, &mut record);
         self.needs_repair = true;
         self.files.write_durably(&*file, self.end - self.get_last_start(), &record)?;
         (self.end, self.needs_repair) = (self.end + record.len() as u64, false);
@@ -144,14 +142,6 @@ impl Log {
         };
         Ok(self.last_segment.insert(file).clone())
     }
-}
-
-/// Removes the record at the start of `bytes`, and returns its payload, if it is complete and intact.
-fn take_record(bytes: &mut Bytes, position: LogPosition) -> Option<Bytes> {
-    let (&[length, checksum], _) = bytes.as_chunks().0.split_first_chunk()?;
-    let end = RECORD_HEADER_BYTES.checked_add(u64::from_le_bytes(length).try_into().ok()?)?;
-    let is_intact = xxh3_64_with_seed(bytes.get(RECORD_HEADER_BYTES..end)?, position) == u64::from_le_bytes(checksum);
-    is_intact.then(|| bytes.split_to(end).split_off(RECORD_HEADER_BYTES))
 }
 
 fn format_segment_name(start: LogPosition) -> String {

@@ -3,16 +3,16 @@
 //! A sync of bytes that a file already has needs no commit of the file system's journal, so it does not wait for other
 //! files' writes (journal/decisions/log-storage.md).
 //!
-//! A record is its payload's length (4 bytes, little-endian), an XXH3 checksum (8 bytes) and the payload. Each
-//! checksum is seeded with the previous one, so what remains of a file's earlier turns never reads as a record. The
-//! first record of a file is a generation number and a salt (8 bytes each), then an image of the whole state.
+//! Each checksum is seeded with the previous one, so what remains of a file's earlier turns never reads as a record.
+//! The first record of a file is a generation number and a salt (8 bytes each), then an image of the whole state.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::{Buf, Bytes};
-use interlane_runtime::{Directory, File};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use interlane_runtime::{Directory, File, RecordFormat};
+
+type Format = RecordFormat<4>;
 
 /// A file's turn ends once it holds this much beyond twice the current state.
 const MIN_TURN_BYTES: u64 = 2 << 20;
@@ -69,9 +69,9 @@ impl WriteAheadLog {
 
     fn write_record(&mut self, generation: u64, payload: &[u8]) -> io::Result<()> {
         let file = &self.files[(generation % 2) as usize];
-        let length = u32::try_from(payload.len()).map_err(io::Error::other)?;
-        let checksum = xxh3_64_with_seed(payload, self.checksum);
-        let mut record = [&length.to_le_bytes()[..], &checksum.to_le_bytes(), payload].concat();
+        u32::try_from(payload.len()).map_err(io::Error::other)?;
+        let mut record = Vec::new();
+        let checksum = Format::encode_record(payload, self.checksum, &mut record);
         let end_offset = self.offset + record.len() as u64;
         if end_offset > file.get_length()? {
             record.resize((end_offset.next_multiple_of(GROWTH_STEP_BYTES) - self.offset) as usize, 0);
@@ -90,9 +90,9 @@ fn read_turn(file: &dyn File) -> io::Result<(u64, Vec<Bytes>)> {
     let mut bytes = file.read_at(0, file.get_length()? as usize)?;
     let mut previous_checksum = 0;
     let read_record = || {
-        let (length, checksum) = (bytes.try_get_u32_le().ok()? as usize, bytes.try_get_u64_le().ok()?);
-        let seed = std::mem::replace(&mut previous_checksum, checksum);
-        (xxh3_64_with_seed(bytes.get(..length)?, seed) == checksum).then(|| bytes.split_to(length))
+        let (payload, checksum) = Format::split_record(&mut bytes, previous_checksum)?;
+        previous_checksum = checksum;
+        Some(payload)
     };
     let mut payloads: Vec<_> = std::iter::from_fn(read_record).collect();
     let Some(image) = payloads.first_mut() else { return Ok((0, payloads)) };

@@ -1,14 +1,15 @@
-//! The records of one segment: a length (4 bytes, little-endian), the XXH3 checksum of the payload (8 bytes) and the payload.
+//! The records of one segment, whose checksums have the seed 0.
 
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::{Buf, Bytes};
-use xxhash_rust::xxh3::xxh3_64;
 
-use crate::File;
+use crate::{File, RecordFormat};
 
-pub(super) const HEADER_LENGTH: usize = 12;
+type Format = RecordFormat<4>;
+
+pub(super) const HEADER_LENGTH: usize = Format::HEADER_BYTES;
 const SECTOR_LENGTH: usize = 4096;
 /// Bounds the bytes that are hashed in search of the records after a corrupt one, as a multiple of the segment's length.
 const MAX_SEARCH_FACTOR: usize = 64;
@@ -32,9 +33,7 @@ impl RecordLocation {
 }
 
 pub(super) fn encode_record(payload: &[u8], output: &mut Vec<u8>) {
-    output.extend_from_slice(&(payload.len() as u32).to_le_bytes());
-    output.extend_from_slice(&xxh3_64(payload).to_le_bytes());
-    output.extend_from_slice(payload);
+    Format::encode_record(payload, 0, output);
 }
 
 /// Returns the first `length` bytes of `file`, with zeros for each unreadable sector, and the offset of the first one.
@@ -56,9 +55,7 @@ pub(super) fn read_sectors(file: &dyn File, length: u64) -> io::Result<(Bytes, O
 
 /// Removes one intact record from the front of `bytes` and returns its payload.
 pub(super) fn split_record(bytes: &mut Bytes) -> Option<Bytes> {
-    let mut header = bytes.get(..HEADER_LENGTH)?;
-    let (end, checksum) = (HEADER_LENGTH + header.get_u32_le() as usize, header.get_u64_le());
-    (xxh3_64(bytes.get(HEADER_LENGTH..end)?) == checksum).then(|| bytes.split_to(end).split_off(HEADER_LENGTH))
+    Format::split_record(bytes, 0).map(|(payload, _)| payload)
 }
 
 /// Returns the records of `segment`, whose contents are `bytes`, and the offset of the first corrupt one.
