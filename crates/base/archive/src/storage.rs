@@ -1,7 +1,9 @@
 //! Bounded reads and durable writes of the objects at one location.
 
-use std::io;
+use std::fs::Permissions;
+use std::io::{self, Write};
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -90,7 +92,14 @@ impl ObjectStorage {
 
     /// Replaces the object `name` atomically and durably.
     pub async fn write_object(&self, name: &str, bytes: Bytes) -> Result<(), ArchiveError> {
-        self.store.put(&name.into(), bytes.into()).await.map_err(|error| self.describe_unavailable(name, error))?;
+        let Some(root) = self.location.get_directory() else {
+            let result = self.store.put(&name.into(), bytes.into()).await;
+            return result.map(drop).map_err(|error| self.describe_unavailable(name, error));
+        };
+        // `object_store` renames a file that it has not synced, so a power loss could destroy both versions.
+        let path = root.join(name);
+        let result = self.runtime.run_blocking(move || replace_file(&path, &bytes)).await;
+        result.map_err(|error| self.describe_unavailable(name, error))?;
         self.sync_object(name).await
     }
 
@@ -104,6 +113,18 @@ impl ObjectStorage {
     }
 }
 
+/// Writes and syncs a temporary file, and renames it to `path`.
+fn replace_file(path: &Path, bytes: &[u8]) -> io::Result<()> {
+    let directory = path.parent().unwrap_or(path);
+    std::fs::create_dir_all(directory)?;
+    // Other users read an archive, so only the umask restricts the file.
+    let mut file = tempfile::Builder::new().permissions(Permissions::from_mode(0o666)).tempfile_in(directory)?;
+    file.write_all(bytes)?;
+    file.as_file().sync_data()?;
+    file.persist(path)?;
+    Ok(())
+}
+
 /// Syncs a file and its directories, and drops its cached pages, so that the next read comes from the device.
 fn sync_file(root: &Path, relative_path: &str) -> io::Result<()> {
     for ancestor in Path::new(relative_path).ancestors() {
@@ -112,4 +133,21 @@ fn sync_file(root: &Path, relative_path: &str) -> io::Result<()> {
     let file = Directory::open(root)?.open_file(relative_path)?;
     file.advise(0..file.get_length()?, FileAdvice::DontNeed);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_replaced_file_has_the_usual_permissions_and_no_temporary_copy() -> io::Result<()> {
+        let root = tempfile::tempdir()?;
+        let (path, plain_path) = (root.path().join("v1/segments/1"), root.path().join("plain"));
+        std::fs::write(&plain_path, b"")?;
+        [&b"first"[..], b"next"].into_iter().try_for_each(|bytes| replace_file(&path, bytes))?;
+        assert_eq!(std::fs::read(&path)?, b"next");
+        assert_eq!(path.metadata()?.permissions(), plain_path.metadata()?.permissions());
+        assert_eq!(root.path().join("v1/segments").read_dir()?.count(), 1);
+        Ok(())
+    }
 }
