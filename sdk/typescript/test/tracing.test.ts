@@ -191,6 +191,28 @@ test("eth_simulateV1 runs blocks in sequence, with logs of native transfers", as
   await simulate(-38026, /too many blocks/, { blockOverrides: { number: "0xffffff" } });
 });
 
+test("a block of eth_simulateV1 inherits from its parent and sees its hash, and its bloom omits transfers", async () => {
+  const [feeRecipient, contract, gasLimit] = [createAddress().toLowerCase(), createAddress(), "0x1000000"];
+  // Returns `blockhash(block.number - 1)`.
+  const stateOverrides = { [contract]: { code: "0x60014303405f5260205ff3" } };
+  const [parent, child] = await getResult(sourceUrl, "eth_simulateV1", {
+    traceTransfers: true,
+    blockStateCalls: [
+      { blockOverrides: { feeRecipient, gasLimit }, calls: [{ from: sender, to: contract, value: "0x1" }] },
+      { stateOverrides, calls: [{ to: contract }] },
+    ],
+  });
+  assert.deepEqual([parent.calls[0].logs.length, BigInt(parent.logsBloom)], [1, 0n]);
+  assert.deepEqual([child.miner, child.gasLimit, child.calls[0].returnData], [feeRecipient, gasLimit, parent.hash]);
+  const assertRefused = (code: number, pattern: RegExp, block: object) =>
+    assertError(sourceUrl, code, pattern, "eth_simulateV1", { blockStateCalls: [block] });
+  await assertRefused(-38025, /init/, { calls: [{ input: `0x${"00".repeat(49_153)}` }] });
+  await assertRefused(-32000, /nonce/, {
+    stateOverrides: { [sender]: { nonce: "0xffffffffffffffff" } },
+    calls: [{ from: sender, to: contract }],
+  });
+});
+
 test("cast lists the slots that a call reads", async () => {
   const output = await runTool(destination, "cast", "access-list", shop, "buyers(uint256)", "1", "--json");
   assert.deepEqual(

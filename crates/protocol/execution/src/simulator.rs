@@ -206,6 +206,11 @@ impl Simulator {
         self.machine.advance_block(block_count, duration_ms);
     }
 
+    /// Gives `BLOCKHASH` the `hash` of the next block after the simulator's state, or after the last call's.
+    pub fn push_block_hash(&mut self, hash: Hash) {
+        self.machine.context().journaled_state.database.simulated_block_hashes.push(hash);
+    }
+
     /// Shows the frames of `run` to `tracer`, and returns both results.
     pub fn run_with_tracer<T: Tracer, R>(&mut self, tracer: T, run: impl FnOnce(&mut Self) -> R) -> (T, R) {
         self.machine.replace_tracer(Some(Box::new(tracer)));

@@ -2,7 +2,7 @@
 
 use alloy_consensus::transaction::Recovered;
 use alloy_consensus::{EMPTY_ROOT_HASH, SignableTransaction, TxEip1559, TxEip7702, TxEnvelope};
-use alloy_primitives::{Address, Log, Signature, U256, logs_bloom};
+use alloy_primitives::{Address, Bloom, Log, Signature, U256};
 use alloy_rpc_types_eth::simulate::{MAX_SIMULATE_BLOCKS, SimCallResult, SimulateError, SimulatedBlock};
 use alloy_rpc_types_eth::{Block, BlockTransactions, Header, Transaction};
 use alloy_sol_types::SolEvent;
@@ -13,6 +13,7 @@ use interlane_execution::{
 };
 use revm::Inspector;
 use revm::context::JournalTr;
+use revm::context::result::InvalidTransaction;
 use revm::interpreter::{CallInputs, CallOutcome, CreateInputs, CreateOutcome};
 use revm_inspectors::transfer::TRANSFER_LOG_EMITTER;
 
@@ -41,6 +42,10 @@ fn convert_call_error(error: CallError) -> TraceError {
         CallError::Invalid(TransactionError::FeeTooLow { .. }) => -38012,
         CallError::Invalid(TransactionError::GasLimitTooLow { .. }) => -38013,
         CallError::Invalid(TransactionError::InsufficientFunds { .. }) => -38014,
+        CallError::Invalid(
+            TransactionError::InitCodeTooLarge { .. }
+            | TransactionError::Refused(InvalidTransaction::CreateInitCodeSizeLimit),
+        ) => -38025,
         _ => return error.into(),
     };
     create_error(code, error)
@@ -55,7 +60,8 @@ pub fn simulate_blocks(
 ) -> Result<Vec<SimulatedBlock>> {
     let (mut parent_hash, mut number) = (state.block_hash(), state.header().number);
     let (mut seconds, mut results) = (state.header().timestamp_ms / 1000, Vec::new());
-    let (fee_account, base_fee) = (simulator.get_block().beneficiary, simulator.get_base_fee());
+    let (mut fee_account, base_fee) = (simulator.get_block().beneficiary, simulator.get_base_fee());
+    let mut gas_limit = BLOCK_GAS_LIMIT;
     let (blocks, mut remaining_gas) = (std::mem::take(&mut simulation.blocks), MAX_CALL_GAS);
     for (overrides, calls) in blocks {
         let last_number = overrides.block.number.unwrap_or(number + 1);
@@ -80,7 +86,7 @@ pub fn simulate_blocks(
                 number,
                 timestamp: seconds,
                 beneficiary: *block.fee_account.get_or_insert(fee_account),
-                gas_limit: *block.gas_limit.get_or_insert(BLOCK_GAS_LIMIT),
+                gas_limit: *block.gas_limit.get_or_insert(gas_limit),
                 mix_hash: *block.prevrandao.get_or_insert(parent_hash),
                 base_fee_per_gas: Some(*block.base_fee.get_or_insert(if simulation.has_validation {
                     base_fee
@@ -91,9 +97,11 @@ pub fn simulate_blocks(
                 transactions_root: EMPTY_ROOT_HASH,
                 ..Default::default()
             };
+            (fee_account, gas_limit) = (header.beneficiary, header.gas_limit);
             simulator.apply_overrides(&overrides)?;
             let block = simulate_block(&mut simulator, &simulation, header, calls, &mut remaining_gas, limits)?;
             parent_hash = block.inner.header.hash;
+            simulator.push_block_hash(parent_hash);
             results.push(block);
         }
     }
@@ -116,7 +124,11 @@ fn simulate_block(
             return Err(create_error(-38015, format!("block gas limit reached: gas {actual}, remaining {block_gas}")));
         }
         let (next_nonce, balance) = simulator.get_account(request.from);
-        if simulation.has_validation {
+        if next_nonce == u64::MAX {
+            return Err(convert_call_error(
+                TransactionError::Refused(InvalidTransaction::NonceOverflowInTransaction).into(),
+            ));
+        } else if simulation.has_validation {
             validate_call(&request, nonce, next_nonce, simulator.get_base_fee())
                 .map_err(|error| convert_call_error(error.into()))?;
         }
@@ -124,7 +136,7 @@ fn simulate_block(
         let default_gas = block_gas.min(affordable_gas.map_or(u64::MAX, |gas| gas.saturating_to::<u64>().max(21_000)));
         let gas_limit = request.gas_limit.unwrap_or(default_gas).min(*remaining_gas);
         request.gas_limit = Some(gas_limit);
-        let call = run_call(simulator, &request, simulation.traces_transfers)?;
+        let call = run_call(simulator, &request, simulation.traces_transfers, &mut header.logs_bloom)?;
         *remaining_gas -= call.gas_used.min(*remaining_gas);
         header.gas_used += call.gas_used;
         let transaction = TxEip1559 {
@@ -141,7 +153,6 @@ fn simulate_block(
         transactions.push(create_envelope(transaction, request.authorizations.as_deref(), request.from));
         calls.push(call);
     }
-    header.logs_bloom = logs_bloom(calls.iter().flat_map(|call| &call.logs).map(|log| &log.inner));
     Ok(assemble_block(Header::new(header), transactions, calls, simulation.has_full_transactions))
 }
 
@@ -186,13 +197,20 @@ fn validate_call(
     }
 }
 
-fn run_call(simulator: &mut Simulator, request: &CallRequest, traces_transfers: bool) -> Result<SimCallResult> {
+/// Adds the logs of `request` to `bloom`, apart from those that describe native transfers.
+fn run_call(
+    simulator: &mut Simulator,
+    request: &CallRequest,
+    traces_transfers: bool,
+    bloom: &mut Bloom,
+) -> Result<SimCallResult> {
     let (transfers, outcome) = match traces_transfers {
         true => simulator.run_with_tracer(TransferLogs::default(), |simulator| simulator.run_call(request)),
         false => (TransferLogs::default(), simulator.run_call(request)),
     };
     let mut outcome = outcome.map_err(convert_call_error)?;
     let (status, gas_used, return_data) = (outcome.is_success, outcome.gas_used, outcome.output.clone().into());
+    outcome.logs.iter().filter(|_| status).for_each(|log| bloom.accrue_log(log));
     let logs = if status { transfers.merge_logs(std::mem::take(&mut outcome.logs)) } else { Vec::new() };
     let error = outcome.require_success().err().map(|error| {
         let message = error.to_string();
@@ -277,7 +295,7 @@ impl TransferLogs {
 }
 
 impl Inspector<EvmContext> for TransferLogs {
-    fn step_end(&mut self, _: &mut revm::interpreter::Interpreter, context: &mut EvmContext) {
+    fn step(&mut self, _: &mut revm::interpreter::Interpreter, context: &mut EvmContext) {
         self.log_count = context.journaled_state.logs().len();
     }
 

@@ -50,6 +50,8 @@ pub struct StateDatabase {
     pub(crate) missing_keys: Option<Vec<Hash>>,
     /// The code that a simulation has overridden, by hash.
     pub(crate) overridden_codes: BTreeMap<Hash, Bytecode>,
+    /// The hashes of the blocks that a simulation has completed after `parent`, oldest first.
+    pub(crate) simulated_block_hashes: Vec<Hash>,
     /// The wallets whose delegations the block has set or cleared.
     pub(crate) authorities: AddressSet,
 }
@@ -67,6 +69,7 @@ impl StateDatabase {
             disk_read_count: 0,
             missing_keys: None,
             overridden_codes: BTreeMap::new(),
+            simulated_block_hashes: Vec::new(),
             authorities: AddressSet::default(),
         }
     }
@@ -303,8 +306,9 @@ impl Database for StateDatabase {
     /// revm asks only for the 256 blocks before the current one. A simulation can be several blocks ahead.
     fn block_hash(&mut self, number: u64) -> Result<Hash, Infallible> {
         let Some(number) = number.checked_sub(self.parent.get_block_number_offset()) else { return Ok(Hash::ZERO) };
-        if number >= self.parent.header().number {
-            return Ok(self.parent.block_hash());
+        if let Some(distance) = number.checked_sub(self.parent.header().number) {
+            let simulated = distance.checked_sub(1).and_then(|index| self.simulated_block_hashes.get(index as usize));
+            return Ok(simulated.copied().unwrap_or_else(|| self.parent.block_hash()));
         }
         Ok(self.block_hashes.get_or_read(number, || self.parent.0.trie.get(&layout::derive_block_hash_key(number))))
     }
