@@ -71,7 +71,9 @@ pub struct RollupSettings {
     /// Accepted for the files of earlier releases. It has no effect.
     pub snapshot_interval_ms: Option<u64>,
     pub max_replay_ms: Option<u64>,
-    /// Makes this an archive node, which keeps the state of every block that it holds.
+    /// Makes this an archive node, which keeps the state of every block that it holds, for calls and traces at any of
+    /// them. It is off because that state's disk space grows with the history. Turn it on for a node that serves an indexer
+    /// (`journal/decisions/past-state.md`).
     pub keep_all_states: bool,
 }
 

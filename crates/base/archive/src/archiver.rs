@@ -36,6 +36,8 @@ pub struct Config {
     /// The pause after each pass of that scan.
     pub scan_interval_ms: u64,
     /// Starts a new archive at snapshots, where it would wait for a silent node that may hold what the others have pruned.
+    /// It is off because the archive then lacks all earlier history. Turn it on only if that node is permanently lost
+    /// (`journal/decisions/archive.md`).
     pub skips_genesis: bool,
 }
 

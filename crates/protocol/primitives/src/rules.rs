@@ -33,11 +33,11 @@ pub struct RulesVersion(pub u16);
 impl RulesVersion {
     /// The rules of releases 0.1.0 to 0.4.0.
     pub const V1: Self = Self(1);
-    /// The rules that `docs/protocol.md` lists as version 2.
+    /// The rules that `docs/reference/protocol.md` lists as version 2.
     pub const V2: Self = Self(2);
-    /// The rules that `docs/protocol.md` lists as version 3.
+    /// The rules that `docs/reference/protocol.md` lists as version 3.
     pub const V3: Self = Self(3);
-    /// The rules that `docs/protocol.md` lists as version 4.
+    /// The rules that `docs/reference/protocol.md` lists as version 4.
     pub const V4: Self = Self(4);
     /// The newest version that this program implements. It also implements every earlier one.
     pub const NEWEST: Self = Self::V4;

@@ -24,7 +24,7 @@ pub struct StateStoreConfig {
     /// take about a byte a key.
     pub memory_bytes: usize,
     /// Drops each page from the operating system's cache after its use, so that a measurement shows the disk's speed.
-    /// Off by default, because spare memory then saves reads (`journal/decisions/state-shards.md`).
+    /// It is off because spare memory saves reads. Turn it on only in a benchmark (`journal/decisions/state-shards.md`).
     pub bypass_page_cache: bool,
     /// Runs before a method of a trie that returns no error panics with the given one.
     pub on_read_failure: Arc<dyn Fn(&io::Error) + Send + Sync>,
