@@ -35,11 +35,12 @@ pub(crate) async fn fill_gap(node: Arc<StorageNode>) {
 /// Moves the start of `gap` over the blocks that no validator holds any more, and then over those that every member answers for.
 async fn shorten_gap(node: &Arc<StorageNode>, mut gap: Gap) -> Result<(), RepairError> {
     let Some(history) = node.get_history() else { return Ok(()) };
-    let (heights, has_all_answers) = fetch_earliest_heights(node).await;
+    let (heights, has_all_responses) = fetch_earliest_heights(node).await;
     let mut start = gap.start.clone();
     let (kept_height, earliest_height) =
         (node.get_prunable_height(&history).max(start.height), heights.first().copied());
-    if !has_all_answers && earliest_height.is_none_or(|height| height > kept_height) && kept_height < gap.last_height {
+    if !has_all_responses && earliest_height.is_none_or(|height| height > kept_height) && kept_height < gap.last_height
+    {
         return Ok(());
     }
     let start_height = earliest_height.unwrap_or(0).max(kept_height);

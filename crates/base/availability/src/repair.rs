@@ -144,8 +144,8 @@ pub(crate) async fn fetch_earliest_heights(node: &StorageNode) -> (Vec<Height>, 
     let calls = validators.iter().map(|&validator| node.network.call(validator, &GetBaseStatus, QUERY_TIMEOUT));
     let mut heights = Vec::from_iter(join_all(calls).await.into_iter().flatten().map(|status| status.earliest_height));
     heights.sort_unstable();
-    let has_all_answers = heights.len() == validators.len();
-    (heights, has_all_answers)
+    let has_all_responses = heights.len() == validators.len();
+    (heights, has_all_responses)
 }
 
 /// Returns the position at `height`, which is at most the floor of `history` unless there is none yet.

@@ -15,7 +15,7 @@ const CHAIN_ALLOWANCE_BYTES: u64 = 4 << 20;
 /// unordered batches of a chain at its cap.
 const MAX_DEBT_BYTES: u64 = 128 << 20;
 /// A correct sequencer's batches expire too, in an outage of all leaders.
-const FORGIVEN_BYTES_PER_MS: u64 = 256;
+const REFILL_BYTES_PER_MS: u64 = 256;
 /// What a batch counts beyond its size, for its record and index entries.
 pub(crate) const BATCH_OVERHEAD_BYTES: u64 = 512;
 
@@ -90,7 +90,7 @@ impl UploadQuota {
     /// Forgives the debts of `elapsed_ms`, largest first, and forgets what expired below `height`.
     pub fn remove_expired(&mut self, height: Height, elapsed_ms: u64) {
         for debts in self.debts.values_mut() {
-            let (mut debts, mut remaining) = (Vec::from_iter(debts.values_mut()), elapsed_ms * FORGIVEN_BYTES_PER_MS);
+            let (mut debts, mut remaining) = (Vec::from_iter(debts.values_mut()), elapsed_ms * REFILL_BYTES_PER_MS);
             debts.sort();
             for debt in debts.into_iter().rev() {
                 (*debt, remaining) = (debt.saturating_sub(remaining), remaining.saturating_sub(*debt));

@@ -61,7 +61,7 @@ impl Default for ProvedTransactions {
 }
 
 /// What one chain has under a hash.
-enum Finding {
+enum ChainMatch {
     Message(Box<TrackedMessage>),
     Receipt(TransactionReceipt),
     /// Not proved, and empty if there is nothing.
@@ -93,19 +93,19 @@ impl Explorer {
         }
         let known_source = self.proved_messages.get(hash).map(|known| known.message.source);
         let chains = known_source.map_or_else(|| self.list_chains(), |source| vec![source]);
-        let search_chain = |chain| self.search_chain(chain, hash).map(move |finding| (chain, finding)).boxed();
+        let search_chain = |chain| self.search_chain(chain, hash).map(move |lookup| (chain, lookup)).boxed();
         let requests: Vec<_> = chains.into_iter().map(search_chain).collect();
-        let mut findings = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
+        let mut lookups = stream::iter(requests).buffer_unordered(MAX_CONCURRENT_LOOKUPS);
         let mut result = SearchResult::default();
-        while let Some((chain, finding)) = findings.next().await {
-            match finding {
-                Ok(Finding::Message(tracked)) => {
+        while let Some((chain, lookup)) = lookups.next().await {
+            match lookup {
+                Ok(ChainMatch::Message(tracked)) => {
                     result = SearchResult::default();
                     result.messages.push(*tracked);
                     break;
                 }
-                Ok(Finding::Receipt(receipt)) => return self.describe_receipt(chain, receipt).await,
-                Ok(Finding::Pending(messages)) => result.messages.extend(messages.into_iter().map(Into::into)),
+                Ok(ChainMatch::Receipt(receipt)) => return self.describe_receipt(chain, receipt).await,
+                Ok(ChainMatch::Pending(messages)) => result.messages.extend(messages.into_iter().map(Into::into)),
                 Err(error) => result.record_failure(chain, &error),
             }
         }
@@ -130,15 +130,15 @@ impl Explorer {
         (nonces.start <= transaction.nonce).then_some(transaction.chain)
     }
 
-    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Finding, ClientError> {
+    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<ChainMatch, ClientError> {
         // Pending messages are read first, so that one that is finalized meanwhile is found in either form.
         let pending = self.client.find_pending_messages(chain, hash).await;
         let outages = Outages::default();
         match tokio::join!(self.track_message((chain, hash), &outages), self.client.get_receipt(chain, hash)) {
-            (Ok(Some(tracked)), _) => Ok(Finding::Message(Box::new(tracked))),
-            (_, Ok(Some(receipt))) => Ok(Finding::Receipt(receipt)),
+            (Ok(Some(tracked)), _) => Ok(ChainMatch::Message(Box::new(tracked))),
+            (_, Ok(Some(receipt))) => Ok(ChainMatch::Receipt(receipt)),
             (Err(error), _) | (_, Err(error)) if pending.as_ref().is_ok_and(Vec::is_empty) => Err(error),
-            _ => pending.map(Finding::Pending),
+            _ => pending.map(ChainMatch::Pending),
         }
     }
 

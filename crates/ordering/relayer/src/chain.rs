@@ -110,11 +110,11 @@ impl Chain {
         self.failure_count += 1;
     }
 
-    /// Records that `winner` answered a fetch that preferred `source`. A node that keeps losing sends late records too.
-    pub fn record_fetch_winner(&mut self, source: NodeId, winner: NodeId) {
-        self.lost_fetch_count = if winner == source { 0 } else { self.lost_fetch_count + 1 };
+    /// Records that `first_responder` answered a fetch that preferred `source`. A node that keeps losing sends late records too.
+    pub fn record_first_responder(&mut self, source: NodeId, first_responder: NodeId) {
+        self.lost_fetch_count = if first_responder == source { 0 } else { self.lost_fetch_count + 1 };
         let nodes = &self.nodes;
-        let step = (0..nodes.len()).find(|step| nodes[(self.attempt + step) % nodes.len()] == winner);
+        let step = (0..nodes.len()).find(|step| nodes[(self.attempt + step) % nodes.len()] == first_responder);
         if let Some(step @ 1..) = step.filter(|_| self.lost_fetch_count >= MAX_LOST_FETCHES) {
             metrics::counter!("interlane_relayer_node_changes_total").increment(1);
             (self.follower, self.lost_fetch_count) = (None, 0);

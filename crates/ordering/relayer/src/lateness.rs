@@ -14,9 +14,9 @@ const LATE_DELIVERY_COUNT: u64 = 3;
 const SETTLING_WAITS: u64 = 2;
 const TRIAL_WAITS: u64 = 5;
 /// Finality waits until the next trial. After a successful one, the takeover lasts that long.
-const REST_WAITS: u64 = 480;
+const COOLDOWN_WAITS: u64 = 480;
 /// The same after a timely delivery, which shows that the cause of the last trial has passed.
-const TIMELY_REST_WAITS: u64 = 20;
+const TIMELY_COOLDOWN_WAITS: u64 = 20;
 
 /// The number of deliveries and the sum of their delays.
 #[derive(Clone, Copy, Default)]
@@ -38,7 +38,7 @@ impl Delays {
 /// The timeliness of one producer's deliveries.
 #[derive(Default)]
 pub(crate) struct Lateness {
-    rest_end_height: Height,
+    cooldown_end_height: Height,
     before_trial: Delays,
     /// The height at which the running trial started, and its deliveries.
     trial: Option<(Height, Delays)>,
@@ -51,11 +51,12 @@ impl Lateness {
         let (delay_ms, wait_blocks) =
             (delay_blocks.saturating_sub(1) * parameters.block_time_ms, parameters.finality_depth + 1);
         let Some((start_height, delays)) = &mut self.trial else {
-            let is_late = delay_ms >= MIN_DELAY_MS && head_height >= self.rest_end_height;
+            let is_late = delay_ms >= MIN_DELAY_MS && head_height >= self.cooldown_end_height;
             self.before_trial = if is_late { self.before_trial.add_delay(delay_ms) } else { Delays::default() };
             self.trial = (self.before_trial.count >= LATE_DELIVERY_COUNT).then_some((head_height, Delays::default()));
             if delay_ms == 0 {
-                self.rest_end_height = self.rest_end_height.min(head_height + TIMELY_REST_WAITS * wait_blocks);
+                self.cooldown_end_height =
+                    self.cooldown_end_height.min(head_height + TIMELY_COOLDOWN_WAITS * wait_blocks);
             }
             return self.trial.map(|_| head_height + (TRIAL_WAITS + SETTLING_WAITS) * wait_blocks);
         };
@@ -65,9 +66,9 @@ impl Lateness {
         if head_height < *start_height + TRIAL_WAITS * wait_blocks {
             return None;
         }
-        let has_helped = delays.get_mean_ms() + MIN_GAIN_MS <= self.before_trial.get_mean_ms();
-        *self = Self { rest_end_height: head_height + REST_WAITS * wait_blocks, ..Self::default() };
-        has_helped.then_some(self.rest_end_height)
+        let has_lowered_delay = delays.get_mean_ms() + MIN_GAIN_MS <= self.before_trial.get_mean_ms();
+        *self = Self { cooldown_end_height: head_height + COOLDOWN_WAITS * wait_blocks, ..Self::default() };
+        has_lowered_delay.then_some(self.cooldown_end_height)
     }
 }
 

@@ -25,7 +25,7 @@ const BYTES_PER_MILLISECOND: usize = 4096;
 /// Stands for the transfer time of a fetch, whose size is not known beforehand.
 const FETCH_TRANSFER_TIME: Duration = Duration::from_secs(2);
 /// How much later than another batcher one may answer. A delivery takes several of its round trips.
-pub(crate) const MAX_BATCHER_DISADVANTAGE: Duration = Duration::from_millis(40);
+pub(crate) const MAX_EXTRA_BATCHER_LATENCY: Duration = Duration::from_millis(40);
 
 #[derive(Clone)]
 pub(crate) struct Transfers {
@@ -75,10 +75,10 @@ impl Transfers {
         // A hung node must not hold up a range that the others cannot prove either, as after a reorg.
         let should_give_up = |failures: &[&_], unfinished_count| failures.len() > unfinished_count;
         let result = self.network.hedge_requests::<GetDeliveries, _, _, _>(nodes, attempt, should_give_up).await;
-        let measure_answer = |deliveries: &Vec<ProvenDelivery>| {
+        let measure_response = |deliveries: &Vec<ProvenDelivery>| {
             (deliveries.len(), deliveries.iter().map(|proven| proven.delivery().entries.len()).sum::<usize>())
         };
-        result.unwrap_or_else(|partial| (None, partial.into_iter().max_by_key(measure_answer).unwrap_or_default()))
+        result.unwrap_or_else(|partial| (None, partial.into_iter().max_by_key(measure_response).unwrap_or_default()))
     }
 
     /// Returns the well-formed deliveries that `node` provides. Their headers are not checked.
@@ -125,16 +125,16 @@ impl Transfers {
     /// Returns whether `batcher` fails an empty submission, or answers it much later than one of `alternatives`.
     pub async fn is_batcher_slow(&self, batcher: NodeId, alternatives: &[NodeId]) -> bool {
         let probe = |node| self.clone().submit_deliveries(Route::Batcher(node), Vec::new()).boxed();
-        let wait_for_rival = async {
+        let wait_for_alternative = async {
             if alternatives.is_empty() || select_ok(alternatives.iter().copied().map(probe)).await.is_err() {
                 std::future::pending::<()>().await;
             }
-            self.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE + self.round_trip).await;
+            self.network.runtime().sleep(MAX_EXTRA_BATCHER_LATENCY + self.round_trip).await;
         };
         tokio::select! {
             biased;
             result = probe(batcher) => result.is_err(),
-            () = wait_for_rival => true,
+            () = wait_for_alternative => true,
         }
     }
 

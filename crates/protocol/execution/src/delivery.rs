@@ -37,7 +37,7 @@ impl BlockExecutor<'_> {
         {
             return Ok(());
         }
-        let Ok(first_offset) = self.machine.gateway().channels.find_next_offset(verified) else { return Ok(()) };
+        let Ok(first_offset) = self.evm.gateway().channels.find_next_offset(verified) else { return Ok(()) };
         // Forcing is free and bypasses the sequencers, so it earns nothing unless it is the chain's only route.
         let is_rewarded = self.parent.is_ledger() || matches!(self.input.content, InputContent::Batches(_));
         let payee = delivery.payee.filter(|_| is_rewarded);
@@ -46,17 +46,17 @@ impl BlockExecutor<'_> {
                 break;
             }
             self.prefetch_later_messages(&delivery.entries, (index - delivery.start) as usize);
-            let gateway = self.machine.gateway();
+            let gateway = self.evm.gateway();
             let Some(consumed) = gateway.channels.consume_next(verified, &mut available_gas) else { break };
             let is_old_entry = delivery.entries.get_log_length((index - delivery.start) as usize).is_none();
             gateway.flows.consumed_old_count += u64::from(is_old_entry);
             match consumed {
                 Consumed::Void => {}
                 Consumed::Executable { id, message } => {
-                    let outcome = self.machine.execute_message(id, message)?;
+                    let outcome = self.evm.execute_message(id, message)?;
                     let return_reason = (!outcome.is_success).then_some(ReturnReason::Reverted);
                     if return_reason.is_some() {
-                        self.machine.gateway().channels.return_reverted(verified, id, message);
+                        self.evm.gateway().channels.return_reverted(verified, id, message);
                     }
                     self.finish_message(id, message, return_reason, outcome, payee);
                 }
@@ -64,7 +64,7 @@ impl BlockExecutor<'_> {
                     self.finish_message(id, message, Some(ReturnReason::Expired), CallOutcome::default(), payee);
                 }
                 Consumed::Returned(entry) => {
-                    self.receipts.extend(self.machine.execute_return(delivery.queue().producer, index, entry)?);
+                    self.receipts.extend(self.evm.execute_return(delivery.queue().producer, index, entry)?);
                 }
             }
         }
@@ -79,7 +79,7 @@ impl BlockExecutor<'_> {
         outcome: CallOutcome,
         payee: Option<Address>,
     ) {
-        let [whole_gas, earned_gas] = self.machine.settle_fee(message, &outcome, payee);
+        let [whole_gas, earned_gas] = self.evm.settle_fee(message, &outcome, payee);
         self.load_gas += earned_gas;
         self.forwarded_gas += whole_gas - earned_gas;
         self.receipts.push(create_message_receipt(id, message, return_reason, outcome));
@@ -92,7 +92,7 @@ impl BlockExecutor<'_> {
             && offset.is_multiple_of(PREFETCH_ITEM_COUNT)
         {
             self.hash_new_receipts();
-            self.machine.prefetch_messages(&messages[offset..messages.len().min(offset + PREFETCH_ITEM_COUNT)]);
+            self.evm.prefetch_messages(&messages[offset..messages.len().min(offset + PREFETCH_ITEM_COUNT)]);
         }
     }
 }
@@ -155,8 +155,8 @@ impl BlockEvm {
         let expected_output = Hash::right_padding_from(&receiveMessageCall::SELECTOR);
         let gas_price = IncomingFee::new(message).compute_gas_price();
         let costs = message.terms.map(|terms| self.gateway().registry.get_call_costs(terms.fee_change_count));
-        let outcome = self.run_with_send_costs(costs, |machine| {
-            machine.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))
+        let outcome = self.run_with_send_costs(costs, |evm| {
+            evm.run_gateway_call(recipient, value, input, gas_limit, gas_price, Some(expected_output))
         })?;
         self.gateway().current_message = None;
         if !outcome.is_success {
@@ -234,8 +234,8 @@ impl BlockEvm {
                 amount: U256::from(amount),
                 expired,
             };
-            outcome = self.run_with_send_costs(callback_costs, |machine| {
-                machine.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, 0, None)
+            outcome = self.run_with_send_costs(callback_costs, |evm| {
+                evm.run_gateway_call(sender, 0, call.abi_encode(), entry.callback_gas_limit, 0, None)
             })?;
         }
         outcome.gas_used += DELIVERY_ENTRY_GAS;

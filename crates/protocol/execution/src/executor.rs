@@ -92,7 +92,7 @@ pub(crate) struct BlockExecutor<'a> {
     /// The one in effect at the anchor.
     pub proof_window: u64,
     has_open_escrow: bool,
-    pub machine: BlockEvm,
+    pub evm: BlockEvm,
     /// Only the tests that compare that path with revm clear it.
     pub has_transfer_path: bool,
     pub receipts: Vec<Receipt>,
@@ -125,21 +125,21 @@ impl<'a> BlockExecutor<'a> {
         anchor.rules.version.check_supported()?;
         let registry = parent.get_registry_view(registry, prefix);
         let proof_window = anchor.rules.limits.map_or(base.get_proof_window(), |limits| limits.proof_window);
-        let mut machine = BlockEvm::new(parent, registry, input.timestamp_ms);
-        machine.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
-        machine.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
+        let mut evm = BlockEvm::new(parent, registry, input.timestamp_ms);
+        evm.gateway().frozen_chains = anchor.rules.frozen_chains.clone();
+        evm.gateway().drain_times_ms = anchor.rules.drain_times_ms[..].into();
         let has_open_escrow = anchor.rules.has_open_escrow;
         if anchor.rules.version.has(Feature::Releases) && !has_open_escrow {
-            machine.gateway().channels.void_old_entries();
+            evm.gateway().channels.void_old_entries();
         }
-        let (expected_supply_changes, receipts) = machine.issue_new_assets(parent);
+        let (expected_supply_changes, receipts) = evm.issue_new_assets(parent);
         Ok(Self {
             parent,
             input,
             base,
             proof_window,
             has_open_escrow,
-            machine,
+            evm,
             has_transfer_path: true,
             receipts,
             receipt_leaves: Vec::new(),
@@ -153,7 +153,7 @@ impl<'a> BlockExecutor<'a> {
     /// Executes each batch within its declared gas.
     pub fn execute_batches(&mut self, batches: &[(&PreparedBatch, u64)]) -> Result<(), ExecutionError> {
         let mut items = Vec::with_capacity(batches.iter().map(|(batch, _)| batch.items.len()).sum());
-        let version = self.machine.gateway().registry.rules_version;
+        let version = self.evm.gateway().registry.rules_version;
         let has_delegations = check_support(version, self.parent.is_ledger()).is_ok();
         for &(batch, mut remaining_gas) in batches {
             // Older rules cannot decode the batch, and so take it as empty.
@@ -175,13 +175,13 @@ impl<'a> BlockExecutor<'a> {
         }
         let item_count = MAX_RESERVED_ITEMS.min(items.len());
         self.receipts.reserve(item_count + item_count / 8);
-        self.machine.reserve_items(item_count);
+        self.evm.reserve_items(item_count);
         let mut lookahead = Lookahead::new(self.parent);
         for (index, &item) in items.iter().enumerate() {
             if index % PREFETCH_ITEM_COUNT == 0 {
                 self.hash_new_receipts();
                 prefetch_stored_balances(self, &items, index);
-                self.machine.prefetch_entries(&items[index..items.len().min(index + PREFETCH_ITEM_COUNT)]);
+                self.evm.prefetch_entries(&items[index..items.len().min(index + PREFETCH_ITEM_COUNT)]);
             }
             lookahead.prepare_item(self, &items, index);
             self.execute_item(item)?;
@@ -207,29 +207,29 @@ impl<'a> BlockExecutor<'a> {
 
     /// Keeps the block's releases within one report.
     pub fn has_release_capacity(&mut self) -> bool {
-        self.machine.gateway().channels.release_count() - self.parent.get_release_count() < MAX_BLOCK_RELEASES
+        self.evm.gateway().channels.release_count() - self.parent.get_release_count() < MAX_BLOCK_RELEASES
     }
 
     fn execute_transaction(&mut self, transaction: Arc<Transaction>, available_gas: u64) -> Result<(), ExecutionError> {
-        let (max_fee, base_fee) = (transaction.max_fee_per_gas, self.machine.gateway().base_fee);
+        let (max_fee, base_fee) = (transaction.max_fee_per_gas, self.evm.gateway().base_fee);
         let result = if max_fee < base_fee.into() {
             Err(TransactionError::FeeTooLow { max_fee, base_fee })
         } else if transaction.gas_limit > available_gas {
             Err(TransactionError::ExceedsDeclaredGas { gas_limit: transaction.gas_limit, remaining: available_gas })
         } else if self.parent.is_ledger()
-            && let Err(error) = validate_ledger_recipient(transaction.to, self.machine.gateway().refusal_rules)
+            && let Err(error) = validate_ledger_recipient(transaction.to, self.evm.gateway().refusal_rules)
         {
             Err(error)
         } else if let Err(error) =
-            transaction.check_rules(self.machine.gateway().registry.rules_version, self.parent.is_ledger())
+            transaction.check_rules(self.evm.gateway().registry.rules_version, self.parent.is_ledger())
         {
             Err(error)
         } else if self.has_transfer_path
-            && let Some(outcome) = self.machine.run_transfer(&transaction)
+            && let Some(outcome) = self.evm.run_transfer(&transaction)
         {
             Ok(outcome)
         } else {
-            match self.machine.run_transaction(transaction.to_environment()) {
+            match self.evm.run_transaction(transaction.to_environment()) {
                 Ok(outcome) => Ok(outcome),
                 Err(EVMError::Transaction(error)) => Err(error.into()),
                 Err(error) => return Err(ExecutionError::Evm(error.to_string())),
@@ -248,15 +248,15 @@ impl<'a> BlockExecutor<'a> {
 
     pub fn finish_block(mut self) -> Result<ExecutedBlock, ExecutionError> {
         self.hash_new_receipts();
-        if !self.receipts.is_empty() && self.machine.gateway().registry.rules_version.has(Feature::ReceiptDetails) {
+        if !self.receipts.is_empty() && self.evm.gateway().registry.rules_version.has(Feature::ReceiptDetails) {
             self.receipt_leaves.push(crate::compute_details_leaf(&self.receipts));
         }
         let receipts_root = compute_list_root(&self.receipt_leaves);
-        let load_gas = self.load_gas + self.machine.gateway().computation.get_gas();
-        self.machine.advance_forwarding_price(self.parent.header().drain_time(), load_gas, self.forwarded_gas);
-        let Self { parent, input, has_open_escrow, machine, receipts, skipped, mut expected_supply_changes, .. } = self;
-        let (mut changes, supply_changes) = machine.collect_changes()?;
-        let gateway = machine.into_gateway_state();
+        let load_gas = self.load_gas + self.evm.gateway().computation.get_gas();
+        self.evm.advance_forwarding_price(self.parent.header().drain_time(), load_gas, self.forwarded_gas);
+        let Self { parent, input, has_open_escrow, evm, receipts, skipped, mut expected_supply_changes, .. } = self;
+        let (mut changes, supply_changes) = evm.collect_changes()?;
+        let gateway = evm.into_gateway_state();
         expected_supply_changes.record_flows(&gateway.flows);
         for (asset, mints) in parent.sum_logged_mints(&receipts) {
             expected_supply_changes.record_change(asset, mints.burned, mints.minted);

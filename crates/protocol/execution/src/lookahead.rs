@@ -42,7 +42,7 @@ impl Lookahead {
     /// Precedes the execution of the element of `items` at `index`.
     pub fn prepare_item(&mut self, executor: &mut BlockExecutor, items: &[BlockItem], index: usize) {
         if index <= self.end_index {
-            self.initial_read_count = executor.machine.get_disk_read_count();
+            self.initial_read_count = executor.evm.get_disk_read_count();
         }
         if index >= self.end_index && self.is_due(executor) {
             self.end_index = items.len().min(index + MAX_ITEM_COUNT);
@@ -56,7 +56,7 @@ impl Lookahead {
     }
 
     fn is_due(&self, executor: &BlockExecutor) -> bool {
-        self.expects_reads || executor.machine.get_disk_read_count() >= self.initial_read_count + MIN_READ_COUNT
+        self.expects_reads || executor.evm.get_disk_read_count() >= self.initial_read_count + MIN_READ_COUNT
     }
 }
 
@@ -66,9 +66,9 @@ pub(crate) fn prefetch_stored_balances(executor: &mut BlockExecutor, items: &[Bl
     let items = &items[index..items.len().min(index + MAX_ITEM_COUNT)];
     if index.is_multiple_of(MAX_ITEM_COUNT)
         && items.len() > PREFETCH_ITEM_COUNT
-        && executor.machine.has_uncached_entries(&items[..SAMPLE_ITEM_COUNT])
+        && executor.evm.has_uncached_entries(&items[..SAMPLE_ITEM_COUNT])
     {
-        executor.machine.prefetch_entries(items);
+        executor.evm.prefetch_entries(items);
     }
 }
 
@@ -89,7 +89,7 @@ fn may_call_contract(item: &PreparedItem, registry: &RegistryView) -> bool {
 
 /// Loads what the calls among `items` read, and returns the number of keys that were not in memory.
 fn prefetch_storage(executor: &mut BlockExecutor, items: &[BlockItem]) -> usize {
-    let registry = &executor.machine.gateway().registry;
+    let registry = &executor.evm.gateway().registry;
     let mut calls = Vec::from_iter(items.iter().copied().filter(|item| may_call_contract(item.item, registry)));
     let mut total_key_count = 0;
     for round in 0..MAX_ROUND_COUNT {
@@ -97,9 +97,9 @@ fn prefetch_storage(executor: &mut BlockExecutor, items: &[BlockItem]) -> usize 
             break;
         }
         let Ok(mut speculation) = BlockExecutor::new(executor.parent, executor.input, executor.base) else { break };
-        speculation.machine.enable_speculation();
+        speculation.evm.enable_speculation();
         if round == 0 {
-            speculation.machine.prefetch_entries(&calls);
+            speculation.evm.prefetch_entries(&calls);
         }
         let (mut key_count, mut gas_used) = (0, 0);
         calls.retain(|&call| {
@@ -109,10 +109,10 @@ fn prefetch_storage(executor: &mut BlockExecutor, items: &[BlockItem]) -> usize 
                 return false;
             }
             gas_used += speculation.receipts[receipt_count..].iter().map(|receipt| receipt.gas_used).sum::<u64>();
-            let previous_key_count = std::mem::replace(&mut key_count, speculation.machine.get_missing_keys().len());
+            let previous_key_count = std::mem::replace(&mut key_count, speculation.evm.get_missing_keys().len());
             key_count > previous_key_count
         });
-        executor.parent.0.trie.read_values(speculation.machine.get_missing_keys());
+        executor.parent.0.trie.read_values(speculation.evm.get_missing_keys());
         total_key_count += key_count;
     }
     total_key_count

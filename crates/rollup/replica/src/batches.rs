@@ -18,7 +18,7 @@ use crate::{count_upstream_fetch, describe_unavailable};
 
 const CACHE_BYTES: u64 = 256 << 20;
 /// An answer covers this many digests, so it is at most half of the largest response.
-const MAX_ANSWERED_BATCHES: usize = interlane_network::MAX_RESPONSE_BYTES / 2 / MAX_BATCH_BYTES;
+const MAX_RESPONSE_BATCHES: usize = interlane_network::MAX_RESPONSE_BYTES / 2 / MAX_BATCH_BYTES;
 /// It bounds the load that all callers together put on the storage nodes.
 const MAX_FETCHES: usize = 4;
 
@@ -67,7 +67,7 @@ impl BatchServer {
         peer: NodeId,
         mut digests: Vec<Hash>,
     ) -> Result<Vec<Option<Batch>>, RequestError> {
-        digests.truncate(MAX_ANSWERED_BATCHES);
+        digests.truncate(MAX_RESPONSE_BATCHES);
         let read_cache = || Vec::from_iter(digests.iter().map(|digest| Some(self.batches.get(digest)?.0)));
         let batches = read_cache();
         if batches.iter().all(Option::is_some) {

@@ -192,7 +192,7 @@ impl BlockServer {
         if let Some(((page, _), _)) = self.pages.get(&key) {
             return Ok(page);
         }
-        let _turn = self.peer_permits.acquire_permit(self.rollup.network(), peer).await;
+        let _peer_permit = self.peer_permits.acquire_permit(self.rollup.network(), peer).await;
         let (server, permit) = (self.clone(), self.page_permits.clone().acquire_owned().await);
         // The task finishes even if the subscriber gives up meanwhile, so that its next attempt finds the page.
         let task = self.rollup.network().runtime().spawn(async move {

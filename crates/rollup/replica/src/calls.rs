@@ -22,8 +22,8 @@ const CACHE_BYTES: u64 = 32 << 20;
 const MAX_CALLS: usize = 256;
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long an answer about a finalized block is shared. It is not for ever, because an answer can be incomplete.
-const FINAL_ANSWER_LIFETIME: Duration = Duration::from_secs(30);
-const RECENT_ANSWER_LIFETIME: Duration = Duration::from_secs(1);
+const FINAL_RESPONSE_LIFETIME: Duration = Duration::from_secs(30);
+const RECENT_RESPONSE_LIFETIME: Duration = Duration::from_secs(1);
 const MAX_HEADER_COUNT: u32 = 1024;
 
 /// The method, the hash of the request, and the time interval.
@@ -41,20 +41,20 @@ pub fn serve_calls(rollup: &RollupHandle) {
         responses: create_cache(CACHE_BYTES),
         permits: PeerPermits::new(MAX_CALLS, MAX_CALLS),
     });
-    let block_time = rollup.genesis().parameters.block_time().min(RECENT_ANSWER_LIFETIME);
+    let block_time = rollup.genesis().parameters.block_time().min(RECENT_RESPONSE_LIFETIME);
     let get_checkpoint_lifetime =
-        move |request: &GetCheckpoint| request.height.map_or(block_time, |_| FINAL_ANSWER_LIFETIME);
+        move |request: &GetCheckpoint| request.height.map_or(block_time, |_| FINAL_RESPONSE_LIFETIME);
     server.serve_shared(get_checkpoint_lifetime, fetch_checkpoint);
-    server.serve_shared(|_| FINAL_ANSWER_LIFETIME, fetch_headers);
+    server.serve_shared(|_| FINAL_RESPONSE_LIFETIME, fetch_headers);
     server.divert_to_chain_node(block_time, |request: &GetChannels| request.chain);
-    server.divert_to_chain_node(RECENT_ANSWER_LIFETIME, |request: &GetOutcomes| request.destination);
+    server.divert_to_chain_node(RECENT_RESPONSE_LIFETIME, |request: &GetOutcomes| request.destination);
     server.divert_to_chain_node(block_time, |request: &GetOutcomeProof| request.destination);
     server.divert_to_chain_node(block_time, |request: &SimulateEntries| request.chain);
-    server.serve_shared(|_| RECENT_ANSWER_LIFETIME, submit_deliveries);
-    server.serve_shared(|_| RECENT_ANSWER_LIFETIME, force_deliveries);
+    server.serve_shared(|_| RECENT_RESPONSE_LIFETIME, submit_deliveries);
+    server.serve_shared(|_| RECENT_RESPONSE_LIFETIME, force_deliveries);
     server.serve_shared(move |_| block_time, call_validators::<GetBaseStatus>);
     server.serve_shared(move |_| block_time, call_validators::<GetHistoryTable>);
-    server.serve_shared(|_| RECENT_ANSWER_LIFETIME, call_validators::<GetInputs>);
+    server.serve_shared(|_| RECENT_RESPONSE_LIFETIME, call_validators::<GetInputs>);
 }
 
 impl CallServer {

@@ -41,7 +41,7 @@ pub enum SnapshotError {
     #[error(
         "the transfer of block {block_number} is slow, and too few verifiers have that block to exclude faulty sources"
     )]
-    DoubtfulSources { block_number: u64 },
+    UnverifiedSources { block_number: u64 },
     #[error("no node has a snapshot of chain {chain} at block {block_number}")]
     NoSource { chain: ChainId, block_number: u64 },
 }

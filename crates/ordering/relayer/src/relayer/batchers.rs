@@ -10,7 +10,7 @@ use interlane_runtime::Instant;
 
 use super::{Completion, Relayer};
 use crate::queue::Route;
-use crate::transfers::{MAX_BATCHER_DISADVANTAGE, Transfers};
+use crate::transfers::{MAX_EXTRA_BATCHER_LATENCY, Transfers};
 
 /// Probes that decide whether a batcher is slow, and the other batchers that they compare it with.
 const PROBE_COUNT: u32 = 5;
@@ -31,7 +31,7 @@ impl Relayer {
     pub(super) fn compare_slow_batcher(&mut self, route: Route, sent_at: Instant, deliveries: &[Arc<Delivery>]) {
         let transfers = self.transfers.clone();
         let (Route::Batcher(batcher), Some(delivery)) = (route, deliveries.first()) else { return };
-        if transfers.network.runtime().now() - sent_at <= MAX_BATCHER_DISADVANTAGE + transfers.round_trip
+        if transfers.network.runtime().now() - sent_at <= MAX_EXTRA_BATCHER_LATENCY + transfers.round_trip
             || self.failed_batchers.contains_key(&batcher)
             || !self.compared_batchers.insert(batcher)
         {
@@ -45,7 +45,7 @@ impl Relayer {
             let mut slow_count = 0;
             for _ in 0..PROBE_COUNT {
                 slow_count += u32::from(transfers.is_batcher_slow(batcher, &alternatives).await);
-                transfers.network.runtime().sleep(MAX_BATCHER_DISADVANTAGE).await;
+                transfers.network.runtime().sleep(MAX_EXTRA_BATCHER_LATENCY).await;
             }
             Completion::Comparison { batcher, alternatives, is_slow: 2 * slow_count > PROBE_COUNT }
         };

@@ -60,7 +60,13 @@ impl Relayer {
         let request = self.transfers.clone().fetch_deliveries(nodes, header, self.base.clone(), ranges);
         self.requests.push(
             request
-                .map(move |(winner, deliveries)| Completion::Fetch { producer, fetch, range_count, winner, deliveries })
+                .map(move |(first_responder, deliveries)| Completion::Fetch {
+                    producer,
+                    fetch,
+                    range_count,
+                    first_responder,
+                    deliveries,
+                })
                 .boxed(),
         );
         Some(())
@@ -71,7 +77,7 @@ impl Relayer {
         producer: ChainId,
         fetch: Fetch,
         range_count: usize,
-        winner: Option<NodeId>,
+        first_responder: Option<NodeId>,
         mut fetched: Vec<ProvenDelivery>,
     ) {
         let Some(chain) = self.chains.get_mut(&producer).filter(|chain| chain.fetch == Some(fetch)) else { return };
@@ -83,8 +89,8 @@ impl Relayer {
         fetched.retain(|proven| self.view.get_chains_root(proven.delivery().header).is_some());
         if fetched.len() < range_count {
             chain.abandon_node(&FollowError::NoProof);
-        } else if let Some(winner) = winner {
-            chain.record_fetch_winner(fetch.node, winner);
+        } else if let Some(first_responder) = first_responder {
+            chain.record_first_responder(fetch.node, first_responder);
         }
 
         let mut submissions = BTreeMap::<Route, Vec<Arc<Delivery>>>::new();

@@ -41,7 +41,7 @@ enum Completion {
         producer: ChainId,
         fetch: Fetch,
         range_count: usize,
-        winner: Option<NodeId>,
+        first_responder: Option<NodeId>,
         deliveries: Vec<ProvenDelivery>,
     },
     Submission {
@@ -164,8 +164,8 @@ impl Relayer {
 
     fn apply_completion(&mut self, completion: Completion) {
         match completion {
-            Completion::Fetch { producer, fetch, range_count, winner, deliveries } => {
-                self.complete_fetch(producer, fetch, range_count, winner, deliveries);
+            Completion::Fetch { producer, fetch, range_count, first_responder, deliveries } => {
+                self.complete_fetch(producer, fetch, range_count, first_responder, deliveries);
             }
             Completion::Submission { route, sent_at, deliveries, result } => {
                 self.compare_slow_batcher(route, sent_at, &deliveries);

@@ -204,8 +204,8 @@ impl ChainDriver {
             true => self.chain.read_progress().get_finalized_number(),
             false => self.chain.read_progress().get_tip_number(),
         };
-        let is_last_resort = is_replay_impossible && state.has_failed_repeatedly();
-        let is_loaded = self.import_snapshot(above_number, is_last_resort, state.get_peer_timeout(), recovery).await?;
+        let is_only_source = is_replay_impossible && state.has_failed_repeatedly();
+        let is_loaded = self.import_snapshot(above_number, is_only_source, state.get_peer_timeout(), recovery).await?;
         Ok(if is_loaded { SyncOutcome::SnapshotLoaded } else { SyncOutcome::SnapshotUnavailable })
     }
 

@@ -24,12 +24,12 @@ impl ChainDriver {
         matches!(self.import_snapshot(0, false, INITIAL_PEER_TIMEOUT, recovery).await, Ok(true))
     }
 
-    /// Returns whether the state is now that of a block above `above_number`. With `is_last_resort`, nothing else can
+    /// Returns whether the state is now that of a block above `above_number`. With `is_only_source`, nothing else can
     /// continue the chain.
     pub(super) async fn import_snapshot(
         &self,
         above_number: u64,
-        is_last_resort: bool,
+        is_only_source: bool,
         peer_timeout: Duration,
         recovery: &Recovery,
     ) -> Result<bool, Halt> {
@@ -51,7 +51,7 @@ impl ChainDriver {
             }
         }
         if snapshots.is_empty() && self.node.get_floor_height() == 0 {
-            snapshots = self.load_legacy_snapshots(above_number, is_last_resort, recovery).await?;
+            snapshots = self.load_legacy_snapshots(above_number, is_only_source, recovery).await?;
         }
         let Some(oldest) = snapshots.pop() else { return Ok(false) };
         let result = self.install_snapshot(oldest, snapshots).await;
@@ -83,7 +83,7 @@ impl ChainDriver {
     async fn load_legacy_snapshots(
         &self,
         above_number: u64,
-        is_last_resort: bool,
+        is_only_source: bool,
         recovery: &Recovery,
     ) -> Result<Vec<LoadedSnapshot>, Halt> {
         let (listing, _) = legacy_snapshot::list_snapshots(&self.node, &self.chain).await;
@@ -105,7 +105,7 @@ impl ChainDriver {
                 return Ok(snapshots);
             }
         }
-        Ok(if is_last_resort { snapshots } else { Vec::new() })
+        Ok(if is_only_source { snapshots } else { Vec::new() })
     }
 
     /// Durably makes `snapshot` the chain's state, with the earlier outbox entries that any of the `newer` ones has.

@@ -65,8 +65,8 @@ impl SnapshotService {
 
     /// The chain's own nodes export nothing for replicas.
     fn list_sources(&self) -> Vec<NodeId> {
-        let asks_chain_nodes = !self.node.is_replica() || self.node.network.has_upstream();
-        let chain_nodes = self.node.shuffle_chain_nodes(self.chain.id()).into_iter().filter(|_| asks_chain_nodes);
+        let includes_chain_nodes = !self.node.is_replica() || self.node.network.has_upstream();
+        let chain_nodes = self.node.shuffle_chain_nodes(self.chain.id()).into_iter().filter(|_| includes_chain_nodes);
         chain_nodes.chain(self.list_members()).collect()
     }
 

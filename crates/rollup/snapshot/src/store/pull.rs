@@ -114,7 +114,7 @@ impl SnapshotStore {
         }
         let resume_height = if input.number == commitment.block_number { target.height + 1 } else { 0 };
         let proof = SnapshotProof { finality: target.finality.clone(), record: own.record.clone(), resume_height };
-        let wait_for_doubtful_sources = async {
+        let wait_for_unverified_sources = async {
             loop {
                 runtime.sleep(SOURCE_CHECK_INTERVAL).await;
                 if !own
@@ -127,7 +127,7 @@ impl SnapshotStore {
         tokio::select! {
             biased;
             result = self.store_snapshot(Transfer::Pull, &plans, &starts, proof, target.height, &own.sources) => result,
-            () = wait_for_doubtful_sources => Err(SnapshotError::DoubtfulSources { block_number: commitment.block_number }),
+            () = wait_for_unverified_sources => Err(SnapshotError::UnverifiedSources { block_number: commitment.block_number }),
         }
     }
 

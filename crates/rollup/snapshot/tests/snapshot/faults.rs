@@ -230,7 +230,10 @@ fn a_slow_pull_ends_after_a_minute_unless_a_correct_verifier_has_its_block() {
             match result {
                 Ok(_) => assert!(has_correct_verifier && duration > Duration::from_secs(60), "{duration:?}"),
                 Err(error) => {
-                    assert!(!has_correct_verifier && matches!(error, SnapshotError::DoubtfulSources { .. }), "{error}")
+                    assert!(
+                        !has_correct_verifier && matches!(error, SnapshotError::UnverifiedSources { .. }),
+                        "{error}"
+                    )
                 }
             }
         });

@@ -208,7 +208,7 @@ fn check_random_blocks(chain: ChainId, version: RulesVersion, seed: u64) -> [usi
             let Some(transaction) = generator.draw_transaction(&stepwise_state) else { continue };
             let input = create_input(&stepwise_state);
             let mut executor = BlockExecutor::new(&stepwise_state, &input, &base).unwrap();
-            let outcome = executor.machine.run_transfer(&transaction);
+            let outcome = executor.evm.run_transfer(&transaction);
             counts[usize::from(!transaction.input.is_empty())] += usize::from(outcome.is_some());
             items.push(PreparedItem::Transaction(Arc::new(transaction)));
             stepwise_state = execute_items(&base, &stepwise_state, &items[items.len() - 1..], false).state;

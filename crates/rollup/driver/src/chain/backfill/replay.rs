@@ -54,13 +54,13 @@ impl BackfillError {
     }
 }
 
-/// The turn of one chain. Its end frees the disk space of the replayed state, also if the replay is cancelled.
-struct ReplayTurn<'a> {
+/// Holds `backfill_lock`. Its drop frees the disk space of the replayed state, also if the replay is cancelled.
+struct ReplayGuard<'a> {
     node: &'a NodeContext,
     guard: Option<OwnedMutexGuard<()>>,
 }
 
-impl Drop for ReplayTurn<'_> {
+impl Drop for ReplayGuard<'_> {
     fn drop(&mut self) {
         let (runtime, states, guard) = (self.node.runtime.clone(), self.node.states.clone(), self.guard.take());
         self.node.runtime.spawn(async move {
@@ -82,9 +82,9 @@ impl Backfill {
                 continue;
             }
             let guard = Some(self.driver.limits.backfill_lock.clone().lock_owned().await);
-            let turn = ReplayTurn { node: &self.node, guard };
+            let guard = ReplayGuard { node: &self.node, guard };
             let Err(error) = self.replay_retained_history().await else { return };
-            drop(turn);
+            drop(guard);
             warn!(chain = %self.history.chain_id(), %error, "failed to backfill the history");
             self.node.runtime.sleep(retry_delay).await;
             retry_delay = RETRY_DELAYS.1.min(2 * retry_delay);
