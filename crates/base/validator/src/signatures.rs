@@ -1,16 +1,18 @@
 //! Signature checks that are done at most once, and in batches where possible.
 
-use std::collections::HashSet;
-
 use interlane_primitives::{
     Body, Hash, Hashable, NetworkId, NodeSignature, SignatureError, SignatureVerifier, Signed, Slot,
     verify_signature_batch,
 };
 use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
+use quick_cache::{OptionsBuilder, UnitWeighter};
 use tokio::sync::Notify;
 
-/// The cache holds between one and two times this many of the newest signatures.
-const GENERATION_SIZE: usize = 28_000;
+const MAX_CACHED_SIGNATURES: usize = 56_000;
+/// The share of the cache for signatures that have been read again. With the default of 0.97, those would displace the new
+/// ones before their block arrives (`journal/decisions/last-cleanup.md`).
+const HOT_ALLOCATION: f64 = 0.5;
 /// Queued signatures wait until there are this many. A block that needs them sooner checks them itself.
 const MIN_QUEUED_SIGNATURES: usize = 16;
 const MAX_QUEUED_SIGNATURES: usize = 8192;
@@ -22,8 +24,7 @@ type SignedHash = (Hash, NodeSignature);
 /// Remembers valid signatures, so that an operation that was checked on arrival costs nothing when it is proposed.
 pub(crate) struct SignatureCache {
     network_id: NetworkId,
-    /// The current generation, then the previous one.
-    generations: Mutex<[HashSet<SignedHash>; 2]>,
+    verified: Mutex<Cache<SignedHash, ()>>,
     queue: Mutex<Vec<SignedHash>>,
     /// Signalled when [`Self::verify_queued`] should run.
     pub queue_signal: Notify,
@@ -31,7 +32,14 @@ pub(crate) struct SignatureCache {
 
 impl SignatureCache {
     pub fn new(network_id: NetworkId) -> Self {
-        Self { network_id, generations: Mutex::default(), queue: Mutex::default(), queue_signal: Notify::new() }
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(MAX_CACHED_SIGNATURES)
+            .weight_capacity(MAX_CACHED_SIGNATURES as u64)
+            .hot_allocation(HOT_ALLOCATION)
+            .build()
+            .expect("both capacities are set");
+        let verified = Cache::with_options(options, UnitWeighter, Default::default(), Default::default()).into();
+        Self { network_id, verified, queue: Mutex::default(), queue_signal: Notify::new() }
     }
 
     /// Schedules an early check of as many of `signatures` as the queue takes.
@@ -68,16 +76,12 @@ impl SignatureCache {
     }
 
     fn contains_signature(&self, signature: &SignedHash) -> bool {
-        self.generations.lock().iter().any(|generation| generation.contains(signature))
+        self.verified.lock().get(signature).is_some()
     }
 
     fn insert_signatures(&self, signatures: &[SignedHash]) {
-        let [current, previous] = &mut *self.generations.lock();
-        if current.len() >= GENERATION_SIZE {
-            std::mem::swap(current, previous);
-            current.clear();
-        }
-        current.extend(signatures);
+        let mut verified = self.verified.lock();
+        signatures.iter().for_each(|&signature| verified.insert(signature, ()));
     }
 }
 
@@ -118,6 +122,18 @@ mod tests {
     use interlane_primitives::NodeKey;
 
     use super::*;
+
+    #[test]
+    fn a_full_cache_keeps_new_signatures_until_their_block_reads_them() {
+        let cache = SignatureCache::new(NetworkId::default());
+        let signature = NodeKey::from_secret([1; 32]).sign_hash(NetworkId::default(), Hash::ZERO);
+        let create_entry = |index: usize| (Hash::left_padding_from(&index.to_be_bytes()), signature);
+        for index in 0..3 * MAX_CACHED_SIGNATURES {
+            cache.insert_signatures(&[create_entry(index)]);
+            let proposed = create_entry(index.saturating_sub(2 * MAX_QUEUED_SIGNATURES));
+            assert!(cache.contains_signature(&proposed), "index {index}");
+        }
+    }
 
     #[test]
     fn a_batch_caches_valid_signatures_and_no_altered_one() {
