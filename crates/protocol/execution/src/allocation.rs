@@ -212,11 +212,6 @@ impl GenesisEntries {
         self.keys.get(index).map(|&(key, value_index)| (key, self.values[value_index as usize]))
     }
 
-    /// Returns the number of keys below `key`.
-    pub fn count_lower_keys(&self, key: &Hash) -> usize {
-        self.keys.partition_point(|(other, _)| other < key)
-    }
-
     /// Returns the contracts' code by hash.
     pub fn codes(&self) -> &BTreeMap<Hash, Bytes> {
         &self.codes

@@ -48,11 +48,6 @@ impl ImportedState {
         self.wallets.iter().chain(self.contracts.iter().map(|contract| &contract.account))
     }
 
-    /// Returns the number of storage slots.
-    pub fn count_slots(&self) -> usize {
-        self.contracts.iter().map(|contract| contract.storage.len()).sum()
-    }
-
     /// Returns the trie's keys and values. It derives them on the current rayon pool, a part at a time.
     pub(crate) fn iter_entries(&self) -> impl Iterator<Item = (Hash, Hash)> {
         const PART_LENGTH: usize = 65_536;

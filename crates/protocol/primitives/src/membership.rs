@@ -124,11 +124,6 @@ impl Registry {
         self.is_future_member(NodeGroup::Validators, node)
     }
 
-    /// Returns whether `node` is a current or a pending member of any storage group.
-    pub fn is_future_storage_member(&self, node: NodeId) -> bool {
-        self.iter_storage_groups().any(|group| self.is_future_member(group, node))
-    }
-
     /// Returns every storage group.
     pub fn iter_storage_groups(&self) -> impl Iterator<Item = NodeGroup> + use<> {
         (0..=u16::MAX).take(self.storage_groups.len()).map(NodeGroup::Storage)

@@ -356,11 +356,6 @@ impl SegmentLog {
         segments.numbers.iter().rfind(|range| range.start < end).map(|range| range.end.min(end) - 1)
     }
 
-    /// Returns whether any segment has been removed or lost.
-    pub fn has_removed_segments(&self) -> bool {
-        self.0.segments.lock().numbers.iter().any(|range| range.start > 0)
-    }
-
     /// Deletes `segment`, unless it is the last one.
     pub fn remove_segment(&self, segment: u32) -> io::Result<()> {
         if segment == self.get_last_segment() || !self.contains_segment(segment) {
