@@ -145,6 +145,8 @@ impl ChainDriver {
             let executed = progress.pending().iter().map(|block| block.executed.state.clone()).collect();
             Some((progress.finalized()?.clone(), executed))
         };
+        // Live execution may have left the window because it was waiting for the disk.
+        self.wait_for_disk().await;
         let (mut start, executed) = self.chain.wait_until(find_start).await;
         start.resume_height = recovery.get_resume_height(&start).max(min_height);
         let mut replay = Replay::start(self, start, executed, peer_timeout).await?;

@@ -105,7 +105,10 @@ fn rebuild_with_two_altered_parts(idle_ms: u64) {
             );
             cluster.send_payments(OPERATOR, SOURCE, SOURCE, 40).await;
             cluster.wait_for_balance(&ROLLUP_HOSTS, SOURCE, 100).await;
-            assert_eq!(snapshot_count.load(Ordering::Relaxed), 3);
+            // The first correct snapshot can be so old that the node loads a newer one too.
+            let import_count = cluster.get_history(VERIFIERS[0]).get_import_count() as usize;
+            assert!((1..=if idle_ms == 0 { 2 } else { 1 }).contains(&import_count), "{import_count} imports");
+            assert_eq!(snapshot_count.load(Ordering::Relaxed), 2 + import_count);
 
             cluster.simulation.cut_power(VERIFIERS[0]);
             cluster.start_host(VERIFIERS[0]).await;

@@ -1,6 +1,7 @@
 //! Certificates and rebuilds while a source supplies false, large or slow snapshots.
 
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use interlane_network::Direction;
@@ -31,6 +32,17 @@ fn alter_parts(cluster: &Cluster) {
         bytes.last_mut().into_iter().for_each(|byte| *byte ^= 1);
         Some(bytes.into())
     });
+}
+
+/// Counts the parts that the operator requests from the faulty verifier.
+fn count_faulty_requests(cluster: &Cluster) -> Arc<AtomicUsize> {
+    let (faulty, request_count) = (cluster.get_node_id(FAULTY_HOST), Arc::new(AtomicUsize::new(0)));
+    let counter = request_count.clone();
+    cluster.networks[OPERATOR].intercept_requests::<GetSnapshotPart>(Direction::Outgoing, move |peer, request| {
+        counter.fetch_add(usize::from(peer == faulty), Relaxed);
+        Some(request)
+    });
+    request_count
 }
 
 fn run_snapshot_cluster(test: impl AsyncFnOnce(Cluster)) {
@@ -146,17 +158,8 @@ fn rebuild_beside_faulty_source(inject_fault: impl FnOnce(&Cluster)) {
             cluster.sleep_ms(2_000).await;
             ROLLUP_HOSTS[..3].iter().for_each(|host| cluster.simulation.wipe_disk(host));
             inject_fault(&cluster);
-            let (faulty, request_count) =
-                (cluster.get_node_id(FAULTY_HOST), std::sync::Arc::new(std::sync::atomic::AtomicUsize::new(0)));
             cluster.start_host(OPERATOR).await;
-            let counter = request_count.clone();
-            cluster.networks[OPERATOR].intercept_requests::<GetSnapshotPart>(
-                Direction::Outgoing,
-                move |peer, request| {
-                    counter.fetch_add(usize::from(peer == faulty), Relaxed);
-                    Some(request)
-                },
-            );
+            let request_count = count_faulty_requests(&cluster);
             cluster.assert_first_balance(OPERATOR, 10).await;
             // A correct source of a small snapshot gets one request for each of its two parts.
             assert!((1..=4).contains(&request_count.load(Relaxed)), "{request_count:?} requests");
@@ -225,15 +228,9 @@ fn a_false_first_offer_does_not_force_a_replay() {
             alter_parts(&cluster);
 
             cluster.start_host(OPERATOR).await;
-            // A replay would succeed, but later than any snapshot.
-            let (runtime, network) = (cluster.simulation.runtime().clone(), &cluster.networks[OPERATOR]);
-            let resume_time = runtime.now() + Duration::from_millis(500);
-            network.intercept_responses::<GetBatches>(Direction::Incoming, move |_, batches| {
-                (runtime.now() > resume_time).then_some(batches)
-            });
+            let request_count = count_faulty_requests(&cluster);
             cluster.assert_first_balance(OPERATOR, 206).await;
-            let faulty = cluster.get_node_id(FAULTY_HOST);
-            assert!(network.get_chunk_count::<GetSnapshotPart>(faulty) > 0, "it was not a source");
+            assert!(request_count.load(Relaxed) > 0, "the faulty verifier was not a source");
             assert_eq!(cluster.get_history(OPERATOR).get_import_count(), 1);
         },
     );

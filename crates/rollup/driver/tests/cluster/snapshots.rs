@@ -146,28 +146,21 @@ fn a_node_whose_checkpoints_are_late_pauses_execution_at_its_memory_budget() {
 
 #[test]
 fn a_node_whose_checkpoints_are_late_keeps_its_states_near_the_memory_budget() {
-    const BUDGET_BYTES: u64 = 8 << 20;
-    let measure_peak_bytes = |state_memory_bytes| {
-        let mut peak_bytes = 0;
-        run_configured_cluster(
-            |config| {
-                (config.state_memory_bytes, config.max_replay_duration) =
-                    (state_memory_bytes, Duration::from_secs(3_600))
-            },
-            async |cluster| {
-                cluster.simulation.set_disk_full(VERIFIERS[0], true);
-                for nonce in 0..CONTRACT_COUNT {
-                    cluster.deploy_storage_contracts(nonce..nonce + 1).await;
-                    cluster.sleep_ms(60).await;
-                    peak_bytes = peak_bytes.max(cluster.nodes[VERIFIERS[0]].count_state_memory_bytes());
-                }
-            },
-        );
-        peak_bytes
-    };
-    let [limited_bytes, unlimited_bytes] = [BUDGET_BYTES as usize, usize::MAX].map(measure_peak_bytes);
-    assert!(limited_bytes <= BUDGET_BYTES * 5 / 4, "{limited_bytes} bytes, and {unlimited_bytes} without a budget");
-    assert!(unlimited_bytes > 2 * BUDGET_BYTES, "{unlimited_bytes} bytes, and {limited_bytes} with the budget");
+    const BUDGET_BYTES: usize = 4 << 20;
+    run_configured_cluster(
+        |config| (config.state_memory_bytes, config.max_replay_duration) = (BUDGET_BYTES, Duration::from_secs(3_600)),
+        async |cluster| {
+            cluster.simulation.set_disk_full(VERIFIERS[0], true);
+            // The contracts take over 10 MB. The node's next input leaves the live window meanwhile, which starts a replay.
+            let mut peak_bytes = 0;
+            for nonce in 0..128 {
+                cluster.deploy_storage_contracts(nonce..nonce + 1).await;
+                cluster.sleep_ms(60).await;
+                peak_bytes = peak_bytes.max(cluster.nodes[VERIFIERS[0]].count_state_memory_bytes() as usize);
+            }
+            assert!((BUDGET_BYTES * 3 / 4..=BUDGET_BYTES * 5 / 4).contains(&peak_bytes), "{peak_bytes} bytes");
+        },
+    );
 }
 
 #[test]
