@@ -1,6 +1,7 @@
 //! What validators exchange to replicate the log. Each ignores these methods from any other peer.
 
 use std::io::{self, Read, Write};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -42,7 +43,11 @@ impl BorshDeserialize for EpochNumber {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut bytes = Vec::new();
         reader.take(size_of::<u64>() as u64).read_to_end(&mut bytes)?;
-        if bytes.is_empty() { Ok(Self(0)) } else { borsh::from_slice(&bytes).map(Self) }
+        if bytes.is_empty() {
+            Ok(Self(0))
+        } else {
+            borsh::from_slice(&bytes).map(|number: NonZeroU64| Self(number.get()))
+        }
     }
 }
 
@@ -113,3 +118,18 @@ pub struct GetHandovers {
 /// Call: whether the validator holds the log, knows of no damage to its data, and is not being rebuilt.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub struct HasIntactLog;
+
+#[cfg(test)]
+mod tests {
+    use interlane_primitives::codec;
+
+    use super::*;
+
+    #[test]
+    fn each_epoch_number_has_one_encoding() {
+        for number in [0, 1, u64::MAX].map(EpochNumber) {
+            assert_eq!(codec::decode::<EpochNumber>(&codec::encode(&number)).unwrap(), number);
+        }
+        assert!(codec::decode::<EpochNumber>(&[0; 8]).is_err());
+    }
+}
