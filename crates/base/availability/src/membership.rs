@@ -5,9 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use interlane_follower::FinalizedState;
 use interlane_primitives::{Height, NodeGroup, NodeId, Registry};
 use interlane_wire::RequestError;
-use interlane_wire::base::{ChainFilter, PostReadiness};
+use interlane_wire::base::{ChainFilter, GetCheckpoint, PostReadiness};
 use tracing::info;
 
 use crate::legacy_snapshots::copy_snapshots;
@@ -19,6 +20,8 @@ use crate::repair::RETRY_DELAY;
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(500);
 /// How often a node without a group asks for the registry, unless its process learns of a change.
 const IDLE_QUERY_INTERVAL: Duration = Duration::from_secs(5);
+/// After this many answers of single validators, it asks all of them again.
+const MAX_UNCHECKED_QUERIES: usize = 12;
 
 /// Returns the groups whose data `node` must hold, given the `registry` at the finalized `height`.
 ///
@@ -82,12 +85,30 @@ pub(crate) async fn wait_for_group(node: &Arc<StorageNode>) -> Arc<Registry> {
         if !groups.is_empty() {
             return state.registry;
         }
-        // A failed write is repeated after the pause.
+        // After a failed write the node keeps its groups, which ends the wait.
         node.adopt_groups(groups).await.ok();
+        wait_for_registry_change(node, &state).await;
+    }
+}
+
+/// Returns once the finalized registry may differ from that of `state`.
+///
+/// Every validator that stores no batches runs this, so each query takes one validator's answer, unchecked. A wrong one
+/// costs a query of all validators, or a delay of at most [`MAX_UNCHECKED_QUERIES`] intervals.
+async fn wait_for_registry_change(node: &StorageNode, state: &FinalizedState) {
+    let (chains, known_registry_hash) = (ChainFilter::Only(Default::default()), state.header.header().registry_hash);
+    let request = GetCheckpoint { height: None, chains, known_registry_hash };
+    for _ in 0..MAX_UNCHECKED_QUERIES {
         let deadline = node.runtime().now() + IDLE_QUERY_INTERVAL;
-        node.runtime().sleep(RETRY_DELAY).await;
-        while node.runtime().now() < deadline && node.network.get_change_count() <= state.registry.change_count {
+        while node.runtime().now() < deadline {
             node.runtime().sleep(RETRY_DELAY).await;
+            if node.network.get_change_count() > state.registry.change_count {
+                return;
+            }
+        }
+        let is_known = node.client.fetch(&request, |checkpoint| Ok(checkpoint.registry.is_none())).await;
+        if !is_known.unwrap_or(false) || !node.groups.lock().is_empty() {
+            return;
         }
     }
 }

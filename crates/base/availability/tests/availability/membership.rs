@@ -1,14 +1,14 @@
 //! Storage nodes that join and leave the group.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use interlane_availability::certify_batches;
 use interlane_network::{Direction, Network};
 use interlane_primitives::{ApprovedChange, Hashable, NodeId, NodeKey, Registry, RegistryChange, RegistryOperation};
 use interlane_runtime::simulation::Simulation;
-use interlane_wire::base::PostChange;
+use interlane_wire::base::{GetCheckpoint, PostChange};
 use interlane_wire::storage::GetBatches;
 
 use crate::harness::{CHAIN, Group, TIMEOUT, create_batch, list_snapshots};
@@ -174,5 +174,35 @@ fn a_node_without_a_group_does_not_keep_its_process_unready() {
         let is_ready = || handle.get_readiness().is_ok() && runtime.disk_health().check_start_scans().is_ok();
         simulation.wait_until(TIMEOUT, is_ready).await;
         assert!(handle.check_membership().is_err());
+    });
+}
+
+#[test]
+fn a_node_without_a_group_fetches_a_changed_registry_once_and_notices_the_next_change() {
+    Simulation::run(1, |simulation| async move {
+        let group = Group::start(simulation.clone(), None).await;
+        let [idle, other] = [0, 1].map(Successor::new);
+        let (runtime, genesis) = (simulation.start_process(&idle.host), Arc::new(group.keys.genesis.clone()));
+        let network = Network::from_genesis(&runtime, &genesis, Some(idle.key.clone()));
+        let answers = Arc::new(Mutex::new(Vec::new()));
+        let recorded_answers = answers.clone();
+        network.intercept_responses::<GetCheckpoint>(Direction::Incoming, move |_, checkpoint| {
+            recorded_answers.lock().unwrap().push(checkpoint.registry.is_some());
+            Some(checkpoint)
+        });
+        network.listen(&format!("{}:1", idle.host)).unwrap();
+        let handle = interlane_availability::start(&network, genesis, group.config.clone()).unwrap();
+        let list_members = |added: &Successor| [&group.members[1..], &[added.key.id()]].concat();
+        other.start(&group, Arc::default());
+        group.approve_members(0, &list_members(&other), &other).await;
+        simulation.sleep(TIMEOUT).await;
+
+        assert!(std::mem::take(&mut *answers.lock().unwrap()).contains(&true));
+        simulation.sleep(Duration::from_secs(20)).await;
+        let later_answers = answers.lock().unwrap().clone();
+        assert!((3..=4).contains(&later_answers.len()) && !later_answers.contains(&true), "{later_answers:?}");
+
+        group.approve_members(0, &list_members(&idle), &idle).await;
+        simulation.wait_until(TIMEOUT, || handle.check_membership().is_ok()).await;
     });
 }
