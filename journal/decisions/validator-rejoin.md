@@ -81,3 +81,18 @@ kills, power losses, wipes and restored copies on lossy links gave no conflict, 
 replicas, 200 µs apart across one round, lost no committed entry.
 
 With the journal check disabled, three of the six tests fail, two of them on a real pair of conflicting votes.
+
+## Suppressed votes in a validator's own certificates
+
+A review noticed again that a forced validator's votes up to H, which it does not send, count in the certificates that it builds. That is real: in `suppressed_votes.rs`, such a validator completes a nullification with two survivors, and has sent no vote in that view.
+
+It is safe under the forced rejoin's own condition, that every survivor is correct:
+
+1. Each forced validator's H is at least the highest final view, so none of them sends a new vote in a view that is final, or in an earlier one.
+2. No validator takes votes out of a certificate. So a new certificate in such a view has at most one suppressed vote, its builder's.
+3. It shares at least f+1 signers with any old certificate, and at least two. One of those is a survivor, whose journal keeps it from signing both sides of a conflict.
+
+The second test finalizes a view at one survivor, which then stays silent, and forces two validators beside a third that voted to nullify it. No nullification forms, and the entry survives. With the suppression removed, all three send a nullification of the final view, and both tests fail.
+
+It was not removed. The library gives a vote to its tally before any hook of ours, and the first test's log resumes only through that certificate.
+The cost: the builder counts as one faulty validator in those views. So f lying survivors can fork the log even if a correct one has told the truth. The manual promised more, and now requires that all survivors are correct.

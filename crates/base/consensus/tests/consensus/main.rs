@@ -6,6 +6,7 @@ mod cluster;
 mod handovers;
 mod rejoin;
 mod slow_views;
+mod suppressed_votes;
 mod vote_syncs;
 
 use std::time::Duration;
