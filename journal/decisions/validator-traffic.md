@@ -71,3 +71,24 @@ What stands in the way of the goals:
 |---|---|
 | 60 kB a block | Feeds, blocks and votes were 51, 29 and 21 kB in the first results. The first two carry the blocks' content, so they grow with the load |
 | 10 ms of CPU a block | The profile is flat. Ed25519 takes about 5.8 ms and the kernel about 9, so both together exceed the goal. Copying takes 1.4, and the rest is spread thinly |
+
+## The two causes of over 200 kB
+
+The runs' counters by method, in windows of 32 s so that each has one term of every validator:
+
+| kB for each block | Total | Feeds | Ledger transactions | Blocks | Votes and certificates | Checkpoints | Other |
+|---|---|---|---|---|---|---|---|
+| With wallets: the validator that admits the ledger's transactions | 203 | 71 | 68 | 30 | 19 | 1 | 14 |
+| The second highest | 144 | 88 | 0 | 31 | 19 | 1 | 5 |
+| After a registry change: the validator that admits them | 190 | 34 | 72 | 34 | 20 | 15 | 15 |
+| The highest of the others | 185 | 110 | 0 | 35 | 20 | 15 | 5 |
+
+**Checkpoints, fixed.** A validator that stores no batches asked all 40 validators for a checkpoint every 5 s, to learn whether it has joined a storage group, and named the genesis registry as the one it had. So from the first registry change on, every answer held the whole registry of 35 kB, for good.
+That grows with the square of the validators. Now it asks one validator and names its newest registry, and asks all only after a change, or once a minute. A model's review added that minute: the query is a race, which a near liar can always win.
+The burst at a change stays: every node asks every validator for the new registry once, which was 8.5 MB for each validator, and the feeds carry it too. With two terms in its window, one validator sent 229 kB a block then.
+
+**Ledger transactions, not fixed.** They are 90 deposits a second of about 390 bytes, sent once to each of 39 validators. None was sent twice. The runner gives a chain's whole load to one client, and so to one endpoint; spread over three, they would be 23 kB each.
+
+Sending them only to the next six proposers would leave about 10 kB, and the nonces' order, which I had feared, would cost only a resubmission. But it opens a way around fees. A pool drops a call that forces an item once another transaction has used its nonce, since the item would be posted unpaid.
+It knows the nonces of the transactions that it has pooled, and recovers at most 64 others in a block, because that delays its vote. With routing, any user could hide the transaction behind 64 others, and a later proposer would force the item for free. Today that takes a faulty validator or lost messages.
+Closing it needs the remaining recoveries off the vote's path, with a queue of their own; compressing the transactions, which are mostly ABI padding, needs a new message. Neither is worth 3 to 8 kB over the bound at one endpoint.

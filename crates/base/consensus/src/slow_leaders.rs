@@ -1,4 +1,4 @@
-//! Skips the views of a validator that keeps proposing late.
+//! Skips the views of a validator that keeps proposing late, or whose votes show that it cannot propose in time.
 //!
 //! Simplex skips a silent leader at once, but waits for a slow one in each of its views. This node votes to skip such a
 //! view on entering it, as if it had timed out, which is always safe. See `journal/decisions/slow-nodes.md`.
@@ -22,6 +22,9 @@ const MAX_LATE_TURNS: u32 = 2;
 const RECENT_TURNS_MASK: u8 = 0b1111;
 /// A validator whose newest vote is this many views old is behind.
 const MAX_VOTE_LAG: u64 = 4;
+/// A term is skipped if its leader has lagged for the blocks of this many terms. One faulty leader cannot cause that by
+/// withholding its blocks. See `journal/decisions/lagging-leaders.md`.
+const MAX_LAGGING_TERMS: u64 = 2;
 /// How long a slow leader is skipped the first time, and when it is still slow afterwards.
 const SUSPENSIONS: [Duration; 2] = [Duration::from_secs(20), Duration::from_secs(80)];
 /// A suspension does not end this soon after the validator was behind.
@@ -32,6 +35,10 @@ struct Leader {
     /// One bit for each recent turn, the newest lowest.
     late_turns: u8,
     last_vote_view: u64,
+    /// The highest view in which it has voted for a proposal. A vote to nullify shows no knowledge of any block.
+    last_support_view: u64,
+    /// The consecutive notarizations that `last_support_view` has trailed by more than distance explains.
+    lagging_view_count: u64,
     /// When the proposal of its last turn arrived, or that view ended without one.
     last_turn_at: Instant,
     suspended_until: Option<Instant>,
@@ -85,6 +92,9 @@ impl SlowLeaders {
         if view <= self.entered_view + self.schedule.get_vote_lookahead() {
             let last_view = if kind == VoteKind::Nullify { self.schedule.get_term_end(view) } else { view };
             self.leaders[index].last_vote_view = last_view.max(self.leaders[index].last_vote_view);
+            if kind != VoteKind::Nullify {
+                self.leaders[index].last_support_view = view.max(self.leaders[index].last_support_view);
+            }
             if kind == VoteKind::Notarize && index == self.get_leader_index(view) && view == self.last_turn.0 + 1 {
                 self.record_turn(view, now);
             }
@@ -94,7 +104,10 @@ impl SlowLeaders {
     /// Records a verified certificate of `view`.
     pub fn record_certificate(&mut self, view: u64, has_proposal: bool, now: Instant) {
         if has_proposal {
-            self.notarized_view = view.max(self.notarized_view);
+            if view > self.notarized_view {
+                self.notarized_view = view;
+                self.count_lagging_views();
+            }
             // The others did not skip the view, so this node's opinion was not theirs.
             if self.skipped_view.take_if(|skipped| *skipped == view).is_some() {
                 let index = self.get_leader_index(view);
@@ -118,6 +131,28 @@ impl SlowLeaders {
         let ended_view = if has_proposal { view } else { self.schedule.get_term_end(view) };
         self.last_turn.0 = ended_view.max(self.last_turn.0);
         self.certified_view = ended_view.max(self.certified_view);
+    }
+
+    /// Counts `notarized_view` for each validator. Without a skip cost, turns recur soon enough to be judged themselves.
+    fn count_lagging_views(&mut self) {
+        let Some(round_trip) = self.schedule.find_skip_cost() else { return };
+        // A timely vote follows the proposal by at most a round trip. A skip costs as much, so only a longer lag is worse.
+        let max_lag = round_trip.div_duration_f64(self.block_time).ceil() as u64;
+        for leader in &mut self.leaders {
+            let is_lagging = leader.last_support_view + max_lag < self.notarized_view;
+            leader.lagging_view_count = if is_lagging { leader.lagging_view_count + 1 } else { 0 };
+        }
+    }
+
+    /// Returns whether `view` starts the term of a leader that is too far behind to propose before the timeout.
+    ///
+    /// The previous term must be complete. So this skips no two terms in a row, and only the leader of that term can
+    /// have kept a correct successor behind, which could also end this term by equivocating.
+    fn has_lagging_leader(&self, view: u64) -> bool {
+        let lagging_view_count = self.leaders[self.get_leader_index(view)].lagging_view_count;
+        self.schedule.is_term_start(view)
+            && self.notarized_view + 1 == view
+            && lagging_view_count >= MAX_LAGGING_TERMS * self.schedule.get_term_length()
     }
 
     fn record_turn(&mut self, view: u64, now: Instant) {
@@ -185,7 +220,8 @@ impl SlowLeaders {
         }
         // Within a term the votes for a proposal precede its view. A skip would then only withhold the votes to finalize.
         let is_too_late = !self.schedule.is_term_start(view) && view <= self.last_turn.0;
-        let should_skip = self.leaders[index].suspended_until.is_some() && !is_too_late;
+        let is_suspended = self.leaders[index].suspended_until.is_some();
+        let should_skip = (is_suspended && !is_too_late) || self.has_lagging_leader(view);
         self.skipped_view = should_skip.then_some(view).or(self.skipped_view);
         should_skip
     }
@@ -276,6 +312,59 @@ mod tests {
             is_skipped
         });
         assert_eq!(first_skipped, Some(41), "the start of the slow leader's next term");
+    }
+
+    /// Runs views 1 to 400 of seven validators as validator 0, with terms of 8 views across regions, and returns the
+    /// views that it skips. `get_lag` gives by how many views the votes of a validator trail a view.
+    fn list_skipped_terms(get_lag: impl Fn(usize, u64) -> u64) -> Vec<u64> {
+        let parameters = interlane_primitives::ConsensusParameters::for_round_trip(140, 50);
+        let validators = vec![Default::default(); 7];
+        let epoch = interlane_primitives::ValidatorEpoch { validators, parameters, ..Default::default() };
+        let schedule = LeaderSchedule::new(&epoch, BLOCK_TIME, Duration::MAX);
+        let (mut judge, mut now) = (SlowLeaders::new(schedule, 0, BLOCK_TIME), Instant::default());
+        let (mut view, mut skipped_views) = (1, Vec::new());
+        while view <= 400 {
+            let is_skipped = judge.enter_view(view, now);
+            now += BLOCK_TIME;
+            for index in 0..7 {
+                let (lag, kind) = (get_lag(index, view), VoteKind::Finalize);
+                judge.record_vote(index, view.saturating_sub(lag), kind, now);
+                if is_skipped && lag == 0 {
+                    judge.record_vote(index, view, VoteKind::Nullify, now);
+                }
+            }
+            judge.record_certificate(view, !is_skipped, now);
+            skipped_views.extend(is_skipped.then_some(view));
+            view = 1 + if is_skipped { schedule.get_term_end(view) } else { view };
+        }
+        skipped_views
+    }
+
+    #[test]
+    fn a_lagging_validator_is_skipped_from_its_first_term_until_it_catches_up() {
+        // Validator 3 starts a term at view 17, and after every 56 views.
+        for lag in [4, u64::MAX] {
+            let get_lag = |index, view| if index == 3 && (100..230).contains(&view) { lag } else { 0 };
+            assert_eq!(list_skipped_terms(get_lag), [129, 185], "lag {lag}");
+        }
+    }
+
+    #[test]
+    fn distance_and_a_lag_of_one_term_cause_no_skip() {
+        assert_eq!(list_skipped_terms(|index, _| if index == 3 { 3 } else { 0 }), [0; 0]);
+        // The leader of views 121 to 128 withholds its blocks from its successor.
+        let get_lag = |index, view| if index == 3 && (121..=128).contains(&view) { u64::MAX } else { 0 };
+        assert_eq!(list_skipped_terms(get_lag), [0; 0]);
+    }
+
+    #[test]
+    fn lags_skip_no_two_terms_in_a_row_and_none_of_over_f_validators() {
+        let list_skips = |lagging: &[usize]| {
+            list_skipped_terms(|index, view| if lagging.contains(&index) && (100..150).contains(&view) { 9 } else { 0 })
+        };
+        assert_eq!(list_skips(&[3, 5]), [129, 145]);
+        assert!(!list_skips(&[3, 4]).contains(&137));
+        assert_eq!(list_skips(&[1, 3, 5]), [0; 0]);
     }
 
     #[test]

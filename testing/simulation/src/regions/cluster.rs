@@ -159,10 +159,14 @@ impl Cluster {
 
     fn set_links(&self, source: &Host, extra_delay: Duration) {
         for destination in self.hosts.iter().filter(|host| host.name != source.name) {
-            let round_trip = Duration::from_millis(self.round_trips_ms[source.region][destination.region].into());
-            let latency = (round_trip / 2 + extra_delay).max(LinkConfig::default().latency);
-            self.simulation.set_link(&source.name, &destination.name, LinkConfig { latency, ..LinkConfig::default() });
+            self.set_link(source, destination, extra_delay);
         }
+    }
+
+    fn set_link(&self, source: &Host, destination: &Host, extra_delay: Duration) {
+        let round_trip = Duration::from_millis(self.round_trips_ms[source.region][destination.region].into());
+        let latency = (round_trip / 2 + extra_delay).max(LinkConfig::default().latency);
+        self.simulation.set_link(&source.name, &destination.name, LinkConfig { latency, ..LinkConfig::default() });
     }
 
     fn iter_hosts(&self, role: Role) -> impl Iterator<Item = &Host> + Clone {
@@ -194,7 +198,8 @@ impl Cluster {
         });
     }
 
-    pub fn inject_fault(&self, fault: Fault, region: usize) {
+    pub fn inject_fault(&self, arguments: &Arguments) {
+        let Arguments { fault, fault_region: region, lag_ms, .. } = *arguments;
         let pause_host = |host: &Host| {
             host.is_dead.store(true, Ordering::Relaxed);
             self.simulation.set_paused(&host.name, true);
@@ -202,6 +207,10 @@ impl Cluster {
         let block_slots = |validator: &Host| {
             (self.iter_hosts(Role::Sequencer))
                 .for_each(|sequencer| self.simulation.set_link_blocked(&sequencer.name, &validator.name, true));
+        };
+        let delay_input = |validator: &Host| {
+            (self.hosts.iter().filter(|host| host.name != validator.name))
+                .for_each(|source| self.set_link(source, validator, Duration::from_millis(lag_ms)));
         };
         let select_one = |role| self.iter_hosts(role).filter(|host| host.region == region).take(1);
         let fault_tolerance = get_fault_tolerance(self.genesis.validators.len());
@@ -212,6 +221,7 @@ impl Cluster {
             Fault::DeadRegion => self.hosts.iter().filter(|host| host.region == region).for_each(pause_host),
             Fault::DeadSequencer => select_one(Role::Sequencer).for_each(pause_host),
             Fault::SlowValidator => select_one(Role::Base).for_each(|host| self.set_links(host, SLOW_LINK_DELAY)),
+            Fault::LaggingValidator => select_one(Role::Base).for_each(delay_input),
             Fault::CensoringValidator => select_one(Role::Base).for_each(block_slots),
             Fault::CensoringThird => {
                 let by_key: BTreeMap<NodeId, _> =

@@ -71,6 +71,8 @@ enum Fault {
     DeadSequencer,
     /// One validator sends everything 100 ms late
     SlowValidator,
+    /// One validator receives everything `--lag-ms` late, as when it has too little CPU to read its messages in time
+    LaggingValidator,
     /// One validator receives nothing from the sequencers, so its blocks omit every slot
     CensoringValidator,
     /// The same for f validators whose terms follow each other, in any region
@@ -95,6 +97,9 @@ struct Arguments {
     fault: Fault,
     #[arg(long, default_value_t = 0)]
     fault_region: usize,
+    /// The delay of --fault lagging-validator
+    #[arg(long, default_value_t = 500)]
+    lag_ms: u64,
     /// The duration of a validator's disk sync
     #[arg(long, default_value_t = 0)]
     sync_ms: u64,
@@ -128,7 +133,7 @@ fn measure_payments(arguments: &Arguments) -> anyhow::Result<Report> {
         payments.watch_chains(&cluster);
         payments.send_payments(&cluster, WARM_UP_DURATION).await;
 
-        cluster.inject_fault(arguments.fault, arguments.fault_region);
+        cluster.inject_fault(arguments);
         let (start_ms, first_counters) = (cluster.get_time_ms(), read_counters());
         payments.send_payments(&cluster, Duration::from_secs(arguments.duration_s)).await;
         let (period_ms, counters) = (start_ms..cluster.get_time_ms(), read_counters().subtract(&first_counters));

@@ -50,3 +50,13 @@ fn attestations_reach_the_proposers_although_a_third_of_them_stop() {
     let report = simulate_options("--validator-count 10 --storage-count 4 --fault dead-third");
     assert!(report.latencies.get_percentile(50) <= 1_600 && report.latencies.get_percentile(100) <= 2_500, "{report}");
 }
+
+#[test]
+fn a_validator_that_lags_costs_no_more_than_a_dead_one() {
+    // Either times out in a term that starts just after the fault, which sets the highest percentiles.
+    let simulate_fault = |fault| std::thread::spawn(move || simulate_options(&format!("--fault {fault}")));
+    let [lagging, dead] =
+        ["lagging-validator", "dead-validator"].map(simulate_fault).map(|thread| thread.join().unwrap());
+    assert!(lagging.counters.sum_matching("slow_leader_skips") > 0, "{lagging}");
+    assert!(lagging.latencies.get_percentile(75) <= dead.latencies.get_percentile(75) + 25, "{lagging}{dead}");
+}
