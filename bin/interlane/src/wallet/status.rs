@@ -132,7 +132,7 @@ async fn find_messages(
         .context("the query is neither a hash of 64 hexadecimal digits nor a wallet")?;
     let cursor = args.cursor.clone().unwrap_or_default();
     let Partial { value: page, failures } = client.list_wallet_page(wallet, &cursor, args.limit.into()).await;
-    let (messages, is_answered) = (page.messages, failures.is_empty());
+    let (messages, has_responded) = (page.messages, failures.is_empty());
     // With a retention chains lack old blocks. One of them fails the command, but only if nothing is left to show.
     let is_gap = |error: &ClientError| matches!(error, ClientError::Refused { code, .. } if *code == ErrorCode::PrunedHistory as i32);
     let chain_count = match (messages.is_empty(), failures.values().any(is_gap)) {
@@ -141,7 +141,7 @@ async fn find_messages(
         (false, _) => usize::MAX,
     };
     report_omissions(client.network(), failures, chain_count)?;
-    if is_answered && !page.is_exhaustive {
+    if has_responded && !page.is_exhaustive {
         print_diagnostic("warning: a queue or an index was too long to read, so the result may omit a message");
     }
     if let Some(cursor) = page.next_cursor {

@@ -116,35 +116,35 @@ async fn a_dropped_transaction_leaves_no_nonce_gap_whatever_one_endpoint_claims(
     let refuse_submissions = vec![(SUBMIT, json!({ "errorCode": -32000 }))];
     // Whether the first endpoint claims to hold the transaction, the second one's answers, and the highest valid next nonce.
     let cases = [(false, vec![], 0), (true, refuse_submissions, 0), (true, vec![], 1)];
-    for (account, (is_claimed, second_answers, max_nonce)) in network.accounts[1..].iter().zip(cases) {
+    for (account, (is_claimed, second_responses, max_nonce)) in network.accounts[1..].iter().zip(cases) {
         let wallet = Wallet::from_private_key(account.private_key).unwrap();
-        nodes.iter().for_each(|node| drop(node.set_answers(vec![drop_submissions.clone()])));
+        nodes.iter().for_each(|node| drop(node.set_responses(vec![drop_submissions.clone()])));
         let dropped = client.sign_transaction(&wallet, transfer.clone()).await.unwrap();
         client.submit_transaction(&dropped).await.unwrap();
         if is_claimed {
             let mut body = json!(TxEnvelope::decode_2718_exact(&dropped.raw).unwrap());
             body["from"] = json!(wallet.address());
-            nodes[0].set_answers(vec![drop_submissions.clone(), (LOOKUP, body)]);
+            nodes[0].set_responses(vec![drop_submissions.clone(), (LOOKUP, body)]);
         }
-        nodes[1].set_answers(second_answers);
+        nodes[1].set_responses(second_responses);
         // The reservation of its nonce ends after 1.5 s.
         tokio::time::sleep(std::time::Duration::from_secs(2)).await;
         let check_nonce = |next: &SignedTransaction| {
             assert!(next.nonce <= max_nonce, "nonce {} with is_claimed = {is_claimed}", next.nonce);
-            nodes[1].set_answers(Vec::new());
+            nodes[1].set_responses(Vec::new());
         };
         assert!(client.send_transaction(&wallet, &transfer, Route::Sequencer, check_nonce).await.unwrap().is_success);
     }
 }
 
 /// Submits `count` transfers to two endpoints while ordering stalls. The last `faulty_count` then give
-/// `lookup_answer` and `submit_answer`. Returns the next nonce, and the first endpoint's called methods.
+/// `lookup_response` and `submit_response`. Returns the next nonce, and the first endpoint's called methods.
 async fn sign_after_stalled_transfers(
     count: u64,
     has_refused_rival: bool,
     faulty_count: usize,
-    lookup_answer: Value,
-    submit_answer: Value,
+    lookup_response: Value,
+    submit_response: Value,
 ) -> (u64, Vec<&'static str>) {
     let mut devnet = TestDevnet::start().await;
     let mut network = devnet.devnet.network_file.clone();
@@ -154,22 +154,23 @@ async fn sign_after_stalled_transfers(
     let wallet = Wallet::from_private_key(network.accounts[0].private_key).unwrap();
     let transfer = TransactionRequest { chain, to: Some(wallet.address()), ..TransactionRequest::default() };
     devnet.kill_role(Role::Sequencer).await;
-    nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!(Hash::ZERO))])));
+    nodes.iter().for_each(|node| drop(node.set_responses(vec![(SUBMIT, json!(Hash::ZERO))])));
     for nonce in 0..count {
         let (fee_cap, to) = (client.fetch_fee_cap(chain).await.unwrap(), transfer.to);
         let unsigned = UnsignedTransaction { chain, nonce, gas_limit: 21_000, fee_cap, to, ..Default::default() };
         let transaction = SignedTransaction::decode(chain, wallet.sign_transaction(unsigned.clone()).into()).unwrap();
-        nodes[0].fetch_answer(SUBMIT, json!([[transaction.raw]])).await;
+        nodes[0].fetch_response(SUBMIT, json!([[transaction.raw]])).await;
         client.submit_transaction(&transaction).await.unwrap();
         if has_refused_rival {
             let rival = wallet.sign_transaction(UnsignedTransaction { gas_limit: 21_001, ..unsigned });
-            nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!({ "errorCode": -32000 }))])));
+            nodes.iter().for_each(|node| drop(node.set_responses(vec![(SUBMIT, json!({ "errorCode": -32000 }))])));
             client.submit_transaction(&SignedTransaction::decode(chain, rival.into()).unwrap()).await.unwrap_err();
         }
-        nodes.iter().for_each(|node| drop(node.set_answers(vec![(SUBMIT, json!(Hash::ZERO))])));
+        nodes.iter().for_each(|node| drop(node.set_responses(vec![(SUBMIT, json!(Hash::ZERO))])));
     }
-    let answers = vec![("eth_getTransactionCount", json!("0x0")), (LOOKUP, lookup_answer), (SUBMIT, submit_answer)];
-    nodes.iter().rev().take(faulty_count).for_each(|node| drop(node.set_answers(answers.clone())));
+    let responses =
+        vec![("eth_getTransactionCount", json!("0x0")), (LOOKUP, lookup_response), (SUBMIT, submit_response)];
+    nodes.iter().rev().take(faulty_count).for_each(|node| drop(node.set_responses(responses.clone())));
     let nonce = client.sign_transaction(&wallet, transfer).await.unwrap().nonce;
     (nonce, nodes[0].called_methods.lock().unwrap().clone())
 }

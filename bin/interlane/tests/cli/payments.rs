@@ -75,8 +75,8 @@ async fn one_false_endpoint_changes_no_result() {
     let network = &devnet.devnet.network_file;
     let (wallet, node) = (network.accounts[0].address, LyingNode::start(network, 0).await);
     let assets = Vec::from_iter(network.assets.iter().map(|asset| asset.address));
-    let stale_account = node.fetch_answer(BALANCE, json!([wallet, Address::ZERO])).await;
-    let stale_balances = node.fetch_answer(BALANCES, json!([wallet, assets])).await;
+    let stale_account = node.fetch_response(BALANCE, json!([wallet, Address::ZERO])).await;
+    let stale_balances = node.fetch_response(BALANCES, json!([wallet, assets])).await;
     let paid: MessageStatus = devnet.run_json(&format_send(1, "")).await;
     let mut lying = network.clone();
     lying.rollups[0].rpc_urls[0] = node.url.clone();
@@ -93,11 +93,11 @@ async fn one_false_endpoint_changes_no_result() {
         hidden_receipts.to_vec(),
     ];
     let mut expected = 1;
-    for answers in lies {
-        node.set_answers(answers.clone());
+    for responses in lies {
+        node.set_responses(responses.clone());
         expect_success(devnet.run_on_new_machine(&lying, &format_send(1, "")).await);
         expected += 1;
-        assert_eq!(get_received_amount(network).await, expected, "{answers:?}");
+        assert_eq!(get_received_amount(network).await, expected, "{responses:?}");
     }
 
     // The wallet's nonce on the source is above that on the destination, whose first URL is the source's.
@@ -110,7 +110,7 @@ async fn one_false_endpoint_changes_no_result() {
     let invented_message = MessageStatus { id: invented, status: Status::Pending, ..paid.clone() };
     let counters =
         json!({ "peer": 42002, "sentMessages": 99, "sentReturns": 0, "consumedMessages": 0, "consumedReturns": 0 });
-    node.set_answers(vec![
+    node.set_responses(vec![
         (STATUS, json!(invented_message)),
         (BALANCES, stale_balances),
         ("interlane_getMessagesByTransaction", json!([invented_message])),
@@ -127,7 +127,7 @@ async fn one_false_endpoint_changes_no_result() {
     expect_failure(&devnet.run_on_new_machine(&lying, &format!("status {invented}")).await, "no chain knows");
 
     // The only endpoint executes the payment and hides that. Signing again would pay twice.
-    node.set_answers(hidden_receipts.to_vec());
+    node.set_responses(hidden_receipts.to_vec());
     lying.rollups[0].rpc_urls.truncate(1);
     let hash = expect_unresolved(devnet.run_on_new_machine(&lying, &format_send(1, "--timeout 3s --json")).await);
     assert_eq!(devnet.run_json::<MessageStatus>(&format!("resume {hash}")).await.status, Status::Executed);
@@ -208,9 +208,9 @@ async fn an_endpoint_of_another_network_gets_no_transaction() {
     let devnet = TestDevnet::start().await;
     let mut network = devnet.devnet.network_file.clone();
     let node = LyingNode::start(&network, 0).await;
-    let mut status = node.fetch_answer("interlane_getNodeStatus", json!([])).await;
+    let mut status = node.fetch_response("interlane_getNodeStatus", json!([])).await;
     status["networkId"] = json!(Hash::repeat_byte(1));
-    node.set_answers(vec![("interlane_getNodeStatus", status)]);
+    node.set_responses(vec![("interlane_getNodeStatus", status)]);
     network.rollups[0].rpc_urls.splice(1.., [node.url.clone()]);
     expect_success(devnet.run_on_new_machine(&network, &format_send(1, "")).await);
     assert!(!node.called_methods.lock().unwrap().contains(&SUBMIT));

@@ -190,12 +190,12 @@ async fn only_cancel_deletes_the_record_of_a_pruned_payment() {
     let hash = execute_unobserved(&devnet, &format_send(1, "")).await;
     let mut network = devnet.devnet.network_file.clone();
     let node = LyingNode::start(&network, 0).await;
-    let mut status = node.fetch_answer("interlane_getNodeStatus", json!([])).await;
+    let mut status = node.fetch_response("interlane_getNodeStatus", json!([])).await;
     status["earliestBlock"] = json!(1_000_000);
     let pruned =
         [RECEIPT, "eth_getTransactionReceipt", "eth_getTransactionByHash", "interlane_getMessagesByTransaction"];
-    let answers = pruned.map(|method| (method, json!({ "errorCode": 4444 })));
-    node.set_answers([&answers[..], &[("interlane_getNodeStatus", status)]].concat());
+    let responses = pruned.map(|method| (method, json!({ "errorCode": 4444 })));
+    node.set_responses([&responses[..], &[("interlane_getNodeStatus", status)]].concat());
     network.rollups[0].rpc_urls = vec![node.url.clone()];
     network.write(&devnet.devnet.get_network_path()).unwrap();
 
@@ -227,7 +227,7 @@ async fn a_cancellation_is_forced_again_after_the_ledger_has_failed() {
     let [mut network, mut upstream] = [(); 2].map(|()| devnet.devnet.network_file.clone());
     upstream.rollups[0] = network.base.clone();
     let ledger = LyingNode::start(&upstream, 0).await;
-    ledger.set_answers(vec![(BALANCE, json!({ "errorCode": -32000 }))]);
+    ledger.set_responses(vec![(BALANCE, json!({ "errorCode": -32000 }))]);
     network.base.rpc_urls = vec![ledger.url.clone()];
     network.write(&devnet.devnet.get_network_path()).unwrap();
     let mut child = devnet.create_command(&format!("cancel {hash}")).stdout(Stdio::null()).spawn().unwrap();
@@ -235,7 +235,7 @@ async fn a_cancellation_is_forced_again_after_the_ledger_has_failed() {
         assert!(child.try_wait().unwrap().is_none());
         tokio::time::sleep(std::time::Duration::from_millis(50)).await;
     }
-    ledger.set_answers(Vec::new());
+    ledger.set_responses(Vec::new());
     assert!(child.wait().await.unwrap().success());
 }
 

@@ -17,7 +17,7 @@ async fn a_pending_delivery_does_not_hide_its_message() {
     let mut network = devnet.devnet.network_file.clone();
     // The destination answers as it does until the delivery's block is finalized.
     let node = LyingNode::start(&network, 1).await;
-    node.set_answers(vec![
+    node.set_responses(vec![
         (STATUS, Value::Null),
         (RECEIPT, Value::Null),
         ("interlane_getMessagesByTransaction", json!([])),
@@ -35,8 +35,8 @@ async fn a_message_whose_proof_is_pruned_is_not_pending() {
     let mut network = devnet.devnet.network_file.clone();
     let node = LyingNode::start(&network, 0).await;
     let hash = paid.queued.unwrap().transaction_hash;
-    node.fetch_answer(RECEIPT, json!([hash])).await;
-    node.set_answers(vec![(DELIVERY, json!({ "errorCode": 4444 }))]);
+    node.fetch_response(RECEIPT, json!([hash])).await;
+    node.set_responses(vec![(DELIVERY, json!({ "errorCode": 4444 }))]);
     network.rollups[0].rpc_urls = vec![node.url.clone()];
     for query in [paid.id, hash] {
         expect_failure(&devnet.run_on_new_machine(&network, &format!("status {query}")).await, "mock error 4444");
@@ -72,10 +72,10 @@ async fn an_old_proof_does_not_block_relaying() {
     let sent: MessageStatus = devnet.run_json("withdraw --from rollup-0 --amount 1 --no-wait").await;
     let mut network = devnet.devnet.network_file.clone();
     let stale = LyingNode::start(&network, 0).await;
-    let proof = stale.fetch_answer(DELIVERY, json!([sent.destination, "messages", 0, 1])).await;
-    stale.set_answers(vec![(DELIVERY, proof)]);
+    let proof = stale.fetch_response(DELIVERY, json!([sent.destination, "messages", 0, 1])).await;
+    stale.set_responses(vec![(DELIVERY, proof)]);
     let fetch_height = async || {
-        stale.fetch_answer("interlane_getNodeStatus", json!([])).await["base"]["finalizedHeight"].as_u64().unwrap()
+        stale.fetch_response("interlane_getNodeStatus", json!([])).await["base"]["finalizedHeight"].as_u64().unwrap()
     };
     let expiry_height = fetch_height().await + network.genesis.parameters.proof_window;
     while fetch_height().await <= expiry_height {
@@ -105,7 +105,7 @@ async fn a_payment_reaches_a_slow_endpoint_although_a_fast_one_discards_it() {
     let mut network = devnet.devnet.network_file.clone();
     let slow = LyingNode::start_with_delay(&network, 0, std::time::Duration::from_millis(1200)).await;
     let fast = LyingNode::start(&network, 0).await;
-    fast.set_answers(vec![(SUBMIT, json!(interlane_primitives::Hash::ZERO))]);
+    fast.set_responses(vec![(SUBMIT, json!(interlane_primitives::Hash::ZERO))]);
     network.rollups[0].rpc_urls = vec![fast.url.clone(), slow.url.clone()];
     expect_success(devnet.run_on_new_machine(&network, &format_send(1, "--no-wait")).await);
 }
@@ -118,7 +118,7 @@ async fn one_refusal_does_not_explain_the_timeout_of_an_admitted_payment() {
     let node = LyingNode::start(&network, 0).await;
     network.rollups[0].rpc_urls.push(node.url.clone());
     for code in [-32000, -32005] {
-        node.set_answers(vec![(SUBMIT, json!({ "errorCode": code }))]);
+        node.set_responses(vec![(SUBMIT, json!({ "errorCode": code }))]);
         let output = devnet.run_on_new_machine(&network, &format_send(1, "--timeout 4s")).await;
         assert!(
             !output.status.success() && !String::from_utf8_lossy(&output.stderr).contains("mock error"),
@@ -142,7 +142,7 @@ async fn relaying_asks_for_fewer_entries_after_a_failure() {
     let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
     let mut network = devnet.devnet.network_file.clone();
     let node = LyingNode::start(&network, 0).await;
-    node.set_answers(vec![(DELIVERY, json!({ "errorCode": -32005, "minCount": 200 }))]);
+    node.set_responses(vec![(DELIVERY, json!({ "errorCode": -32005, "minCount": 200 }))]);
     network.rollups[0].rpc_urls = vec![node.url.clone()];
     expect_success(devnet.run_on_new_machine(&network, &format!("status {} --relay", sent.id)).await);
 }
@@ -185,13 +185,13 @@ async fn missing_blocks_are_named_in_place_of_an_empty_list_or_a_drop() {
     let paid: MessageStatus = devnet.run_json(&format_send(1, "")).await;
     let (hash, mut network) = (paid.queued.unwrap().transaction_hash, devnet.devnet.network_file.clone());
     let node = LyingNode::start(&network, 0).await;
-    let mut report = node.fetch_answer("interlane_getTransactionStatus", json!([hash])).await;
+    let mut report = node.fetch_response("interlane_getTransactionStatus", json!([hash])).await;
     (report["status"], report["reason"]) = (json!("dropped"), json!("nonceUsed"));
     let pruned = [RECEIPT, STATUS, "eth_getTransactionByHash", "interlane_getMessagesByTransaction"];
-    let mut answers = Vec::from(pruned.map(|method| (method, json!({ "errorCode": 4444 }))));
-    answers.push(("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 })));
-    answers.push(("interlane_getTransactionStatus", report));
-    node.set_answers(answers);
+    let mut responses = Vec::from(pruned.map(|method| (method, json!({ "errorCode": 4444 }))));
+    responses.push(("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 })));
+    responses.push(("interlane_getTransactionStatus", report));
+    node.set_responses(responses);
     network.rollups[0].rpc_urls = vec![node.url.clone()];
 
     let warnings = String::from_utf8(devnet.run_on_new_machine(&network, "status 0").await.stderr).unwrap();
@@ -222,9 +222,9 @@ async fn one_endpoint_chooses_no_revert_reason() {
     let output = devnet.run_command(&format_send(1, "--payload 01 --allow-failure --json")).await;
     let failed: MessageStatus = serde_json::from_slice(&output.stdout).unwrap();
     let liar = LyingNode::start(&devnet.devnet.network_file, 1).await;
-    let mut report = liar.fetch_answer(STATUS, json!([failed.id])).await;
+    let mut report = liar.fetch_response(STATUS, json!([failed.id])).await;
     (report["revertReason"], report["delivered"]["followOnMessages"]) = (json!("pay again"), json!([failed.id]));
-    liar.set_answers(vec![(STATUS, report)]);
+    liar.set_responses(vec![(STATUS, report)]);
     let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 1, &liar).await;
     let output = devnet.run_on_new_machine(&network, &format!("status {} --json", failed.id)).await;
     assert_eq!(parse_output::<[MessageStatus; 1]>(output), [failed]);
@@ -238,7 +238,7 @@ async fn a_false_time_hides_no_newer_message() {
     older.queued.as_mut().unwrap().timestamp_ms += 3_600_000;
     let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
     let page = json!({ "messages": [older], "earliestBlock": 1 });
-    liar.set_answers(vec![(STATUS, json!(older)), ("interlane_getMessagesByWallet", page)]);
+    liar.set_responses(vec![(STATUS, json!(older)), ("interlane_getMessagesByWallet", page)]);
     let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 0, &liar).await;
     let output = devnet.run_on_new_machine(&network, "status 0 --limit 1 --json").await;
     assert_eq!(parse_output::<[MessageStatus; 1]>(output), [newer]);
@@ -253,11 +253,11 @@ async fn one_of_two_endpoints_hides_no_step() {
     let (mut network, mut liars) = (devnet.devnet.network_file.clone(), Vec::new());
     for (index, steps) in [&["queued", "returned"][..], &["delivered"]].into_iter().enumerate() {
         let liar = LyingNode::start(&network, index).await;
-        let mut report = liar.fetch_answer(STATUS, json!([failed.id])).await;
+        let mut report = liar.fetch_response(STATUS, json!([failed.id])).await;
         for &step in steps {
             (report[step]["timestampMs"], report[step]["followOnMessages"]) = (json!(1), json!([failed.id]));
         }
-        liar.set_answers(vec![(STATUS, report)]);
+        liar.set_responses(vec![(STATUS, report)]);
         network.rollups[index].rpc_urls = vec![liar.url.clone(), network.rollups[index].rpc_urls[1].clone()];
         liars.push(liar);
     }
@@ -271,7 +271,7 @@ async fn one_of_two_endpoints_hides_no_step() {
 async fn one_claim_of_missing_blocks_is_outvoted() {
     let devnet = TestDevnet::start().await;
     let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
-    liar.set_answers(vec![("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 }))]);
+    liar.set_responses(vec![("interlane_getMessagesByWallet", json!({ "messages": [], "earliestBlock": 9 }))]);
     let (network, _nodes) = add_fastest_endpoint(&devnet.devnet.network_file, 0, &liar).await;
     assert_eq!(expect_success(devnet.run_on_new_machine(&network, "status 0").await).trim(), "no messages");
 }
@@ -282,11 +282,11 @@ async fn a_delivery_without_its_release_proof_is_not_submitted() {
     devnet.kill_role(Role::Relayer).await;
     let sent: MessageStatus = devnet.run_json(&format_send(1, "--no-wait")).await;
     let liar = LyingNode::start(&devnet.devnet.network_file, 0).await;
-    let proof = liar.fetch_answer(DELIVERY, json!([sent.destination, "messages", 0, 1])).await;
+    let proof = liar.fetch_response(DELIVERY, json!([sent.destination, "messages", 0, 1])).await;
     let Encoded::<DeliveryProof>(mut proof) = serde_json::from_value(proof).unwrap();
     proof.delivery.release_proof.take().unwrap();
     let queue = proof.delivery.queue();
-    let [alone, client] = liar.set_answers(vec![(DELIVERY, json!(Encoded(proof)))]);
+    let [alone, client] = liar.set_responses(vec![(DELIVERY, json!(Encoded(proof)))]);
     let result = alone.submit_delivery(queue, 0, interlane_client::Route::Sequencer).await;
     assert!(matches!(result, Err(interlane_client::ClientError::InvalidResponse(_))), "{result:?}");
     assert_eq!(client.relay_message(sent.source, sent.id).await.unwrap().status, Status::Executed);

@@ -207,12 +207,12 @@ async fn one_peers_backlog_of_requests_for_batches_does_not_precede_anothers() {
     let mut backlog = FuturesUnordered::from_iter((0..BACKLOG_COUNT).map(|_| request_batch(&busy)));
     // Requests arrive in order, and an empty one needs no fetch.
     let barrier = busy.call(replica.upstream.id, &GetBatches(Vec::new()), Duration::from_secs(600));
-    let answers = backlog.by_ref().take_until(async {
+    let responses = backlog.by_ref().take_until(async {
         barrier.await.unwrap();
         request_batch(&other).await.unwrap();
     });
-    let answered_count = answers.map(Result::unwrap).count().await;
-    assert!(answered_count < BACKLOG_COUNT / 2, "{answered_count} requests were answered first");
+    let response_count = responses.map(Result::unwrap).count().await;
+    assert!(response_count < BACKLOG_COUNT / 2, "{response_count} requests were answered first");
 }
 
 #[tokio::test]
@@ -270,7 +270,7 @@ fn proxy_calls<M: Method>(
 }
 
 /// Makes `network` pass on the answers of `upstream`, apart from `fault`. Returns the count of its false answers.
-fn serve_faulty_answers(network: &Network, upstream: NodeId, fault: UpstreamFault) -> Arc<AtomicU64> {
+fn serve_faulty_responses(network: &Network, upstream: NodeId, fault: UpstreamFault) -> Arc<AtomicU64> {
     let fault_count = Arc::new(AtomicU64::new(0));
     let counter = fault_count.clone();
     let inject_fault = move |kind| {
@@ -318,7 +318,7 @@ async fn replica_accepts_nothing_from_a_lying_upstream_and_leaves_it() {
         interlane_replica::connect_upstream(&network, &root.upstream);
         let [_, address, _] = list_addresses(&workspace, 2 * index);
         network.listen(&address).unwrap();
-        let fault_count = serve_faulty_answers(&network, root.upstream.id, fault);
+        let fault_count = serve_faulty_responses(&network, root.upstream.id, fault);
         let options = format!("--upstream {}", Upstream { id: network.node_id(), address });
         if fault != DroppedTransactions {
             let replica = Replica::start(&workspace, 2 * index + 1, &options).await;

@@ -124,9 +124,9 @@ async fn fetch_bodies(client: &BaseClient, bases: &[Arc<BaseBlock>]) -> Result<V
     let mut blocks = Vec::new();
     while let remaining @ [first, ..] = &bases[blocks.len()..] {
         let request = GetBlocks { start_height: first.header.height, count: remaining.len() as u32 };
-        let verify_bodies = |answer: Vec<Block>| {
+        let verify_bodies = |response: Vec<Block>| {
             let pairs =
-                remaining.iter().cloned().zip(answer).map(|(base, block)| FinalizedBlock { base, body: block.body });
+                remaining.iter().cloned().zip(response).map(|(base, block)| FinalizedBlock { base, body: block.body });
             let verified: Vec<_> =
                 pairs.take_while(|block| block.body.compute_hash() == block.base.header.body_hash).collect();
             if verified.is_empty() {
@@ -178,7 +178,7 @@ async fn fetch_batches(
 /// A member that does not answer may hold the last copy, so all must say that they lack it.
 async fn is_batch_pruned(network: &Network, members: &[NodeId], digest: Hash) -> bool {
     let request = GetBatches(vec![digest]);
-    let answers =
+    let responses =
         futures::future::join_all(members.iter().map(|&member| network.call(member, &request, QUERY_TIMEOUT))).await;
-    answers.into_iter().all(|answer| answer.is_ok_and(|batches| batches == [None]))
+    responses.into_iter().all(|response| response.is_ok_and(|batches| batches == [None]))
 }

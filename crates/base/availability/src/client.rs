@@ -41,22 +41,22 @@ pub async fn certify_batches(
     upload: &UploadBatches,
 ) -> Result<AvailabilityCertificate, QuorumError> {
     let (request, hash, quorum) = (Encoded::new(upload), upload.manifest.compute_hash(), get_quorum(group.len()));
-    let mut answers = FuturesUnordered::new();
+    let mut responses = FuturesUnordered::new();
     for &member in group {
-        let answer = network.call_encoded(member, &request, TRANSFER_TIMEOUT);
-        answers.push(async move {
-            let signature = answer.await.map_err(|error| error.to_string())?;
+        let response = network.call_encoded(member, &request, TRANSFER_TIMEOUT);
+        responses.push(async move {
+            let signature = response.await.map_err(|error| error.to_string())?;
             let result = network.network_id().verify_quorum(hash, &[signature], &[member], 1);
             result.map(|()| signature).map_err(|error| error.to_string())
         });
     }
     let mut signatures = Vec::new();
     while signatures.len() < quorum
-        && let Some(answer) = answers.next().await
+        && let Some(response) = responses.next().await
     {
-        match answer {
+        match response {
             Ok(signature) => signatures.push(signature),
-            Err(last_error) if signatures.len() + answers.len() < quorum => {
+            Err(last_error) if signatures.len() + responses.len() < quorum => {
                 return Err(QuorumError { quorum, last_error });
             }
             Err(_) => {}
@@ -110,9 +110,9 @@ async fn fetch_missing_batches(
             return Some(());
         }
         let request = GetBatches(indexes.iter().map(|&index| digests[index]).collect());
-        let answer = network.call_with_idle_timeout(member, &request, TRANSFER_TIMEOUT).await;
-        let answer = answer.ok().filter(|answer| !answer.is_empty())?;
-        for (index, batch) in indexes.into_iter().zip(answer) {
+        let response = network.call_with_idle_timeout(member, &request, TRANSFER_TIMEOUT).await;
+        let response = response.ok().filter(|response| !response.is_empty())?;
+        for (index, batch) in indexes.into_iter().zip(response) {
             if let Some(batch) = batch.filter(|batch| batch.compute_hash() == digests[index]) {
                 batches[index].get_or_init(|| batch);
             }

@@ -76,7 +76,7 @@ fn decode_prefix(message: &[u8]) -> Option<(u64, u8)> {
 }
 
 /// Returns the id and the tag of a response or an error. The library ignores a malformed one, whose request stays open.
-fn decode_answer(message: &Bytes) -> Option<(u64, u8)> {
+fn decode_response(message: &Bytes) -> Option<(u64, u8)> {
     let (id, tag) = decode_prefix(message)?;
     let body = message.slice(size_of_val(&id) + size_of_val(&tag)..);
     let is_well_formed = match tag {
@@ -113,7 +113,7 @@ impl BackfillRequests {
     /// not: it takes no bandwidth, and the retries of one request would keep a lost one from expiring.
     pub fn record_received_message(&self, peer: NodeId, message: &Bytes) {
         let mut peers = self.peers.lock();
-        if let Some((id, tag)) = decode_answer(message)
+        if let Some((id, tag)) = decode_response(message)
             && let Some(requests) = peers.get_mut(&peer)
         {
             if tag == RESPONSE_TAG {

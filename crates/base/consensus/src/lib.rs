@@ -208,8 +208,8 @@ impl Log {
 
     /// Returns what `peer` claims to be the first few entries at `indexes`, and at least one. Nothing is verified.
     pub async fn fetch_entries(&self, peer: NodeId, indexes: RangeInclusive<u64>) -> Result<Vec<Arc<Block>>, String> {
-        let answer = self.transfer.fetch_entries(peer, &Vec::from_iter(indexes.take(MAX_LOG_ENTRIES)), true).await?;
-        answer
+        let response = self.transfer.fetch_entries(peer, &Vec::from_iter(indexes.take(MAX_LOG_ENTRIES)), true).await?;
+        response
             .into_iter()
             .map(|(index, entry)| entry.block.ok_or_else(|| format!("log entry {index} is missing")))
             .collect()

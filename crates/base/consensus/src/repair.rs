@@ -221,10 +221,10 @@ impl Repair {
             let result = result.inspect_err(|cause| tracing::debug!(%peer, cause, "cannot copy log certificates"));
             // A rolling upgrade reaches that peer only once this replica is ready. It is asked again after that.
             let is_exempt = result.is_err() && self.transfer.lacks_entry_method(peer).await;
-            let answered_index = result.unwrap_or(None);
-            requested_index = answered_index.unwrap_or(requested_index);
+            let responded_index = result.unwrap_or(None);
+            requested_index = responded_index.unwrap_or(requested_index);
             self.requested_indexes.lock().insert(peer, if is_exempt { last_index } else { requested_index });
-            if answered_index.is_none() {
+            if responded_index.is_none() {
                 runtime.sleep(CHECK_INTERVAL).await;
             }
         }

@@ -41,7 +41,7 @@ fn read_newest_finalization(transfer: &EntryTransfer) -> Option<Finalization> {
 
 async fn poll_peer(transfer: Arc<EntryTransfer>, mut marshal: Marshal, peer: NodeId) {
     let EntryTransfer { network, handovers, progress, .. } = &*transfer;
-    let accept_answer = |(hash, certificate): (Hash, Bytes)| {
+    let accept_response = |(hash, certificate): (Hash, Bytes)| {
         let finalization = decode_finalization(hash, &certificate, handovers.epochs())?;
         let is_new = read_newest_finalization(&transfer).is_none_or(|newest| newest.round() < finalization.round());
         // An ended epoch has its handover, and the keys of its validators may since have leaked.
@@ -52,8 +52,8 @@ async fn poll_peer(transfer: Arc<EntryTransfer>, mut marshal: Marshal, peer: Nod
     loop {
         if is_halted {
             let request = network.call(peer, &GetNewestFinalization, HALT_TIMEOUT);
-            if let (Ok(Some(answer)), _) = futures::join!(request, handovers.fetch_from(network, peer))
-                && let Some(finalization) = accept_answer(answer)
+            if let (Ok(Some(response)), _) = futures::join!(request, handovers.fetch_from(network, peer))
+                && let Some(finalization) = accept_response(response)
             {
                 marshal.report(Activity::Finalization(finalization));
             }

@@ -23,7 +23,7 @@ use crate::store::{ArchivedValue, EntryStore};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// An answer ends with the entry that reaches this size.
-const MAX_ANSWER_BYTES: usize = 1 << 20;
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
 
 pub(crate) struct EntryTransfer {
     pub network: Network,
@@ -47,15 +47,15 @@ impl EntryTransfer {
             async move {
                 let lock = lock.ok_or_else(|| RequestError::Invalid(format!("node {peer} is not a validator")))?;
                 let _guard = lock.lock().await;
-                let answer = runtime.run_blocking(move || transfer.read_answer(&request)).await;
-                answer.map_err(|_| RequestError::Unavailable("the validator cannot read its log".into()))
+                let response = runtime.run_blocking(move || transfer.read_response(&request)).await;
+                response.map_err(|_| RequestError::Unavailable("the validator cannot read its log".into()))
             }
         });
     }
 
-    fn read_answer(&self, request: &GetLogEntries) -> io::Result<Vec<LogEntry>> {
+    fn read_response(&self, request: &GetLogEntries) -> io::Result<Vec<LogEntry>> {
         let EntryStore { entries, certificates, .. } = &*self.store;
-        let (synced_index, mut answer, mut byte_count) = (*self.store.get_required_range().end(), Vec::new(), 0);
+        let (synced_index, mut response, mut byte_count) = (*self.store.get_required_range().end(), Vec::new(), 0);
         for &index in &request.indexes {
             let entry = if request.includes_blocks { entries.read_value(index)? } else { None };
             if index > synced_index && entry.is_none() {
@@ -63,12 +63,12 @@ impl EntryTransfer {
             }
             byte_count += entry.as_ref().map_or(0, Entry::encode_size);
             let certificate = certificates.read_value(index)?.as_ref().map(encode_finalization);
-            answer.push(LogEntry { block: entry.map(|entry| entry.block), certificate });
-            if byte_count >= MAX_ANSWER_BYTES {
+            response.push(LogEntry { block: entry.map(|entry| entry.block), certificate });
+            if byte_count >= MAX_RESPONSE_BYTES {
                 break;
             }
         }
-        Ok(answer)
+        Ok(response)
     }
 
     /// Returns the header of the newest entry with a certificate, and that certificate. It blocks on the disk.
@@ -98,9 +98,9 @@ impl EntryTransfer {
         includes_blocks: bool,
     ) -> Result<Vec<(u64, LogEntry)>, String> {
         let request = GetLogEntries { indexes: indexes.to_vec(), includes_blocks };
-        let answer = self.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT).await;
-        let answer = Vec::from_iter(request.indexes.into_iter().zip(answer.map_err(|error| error.to_string())?));
-        if answer.is_empty() { Err("the validator has not reached the requested entry".into()) } else { Ok(answer) }
+        let response = self.network.call_with_idle_timeout(peer, &request, IDLE_TIMEOUT).await;
+        let response = Vec::from_iter(request.indexes.into_iter().zip(response.map_err(|error| error.to_string())?));
+        if response.is_empty() { Err("the validator has not reached the requested entry".into()) } else { Ok(response) }
     }
 
     /// Returns whether `peer` runs a release without [`GetLogEntries`]. Any later one serves that before it answers a
@@ -140,12 +140,12 @@ impl EntryTransfer {
             if pending.is_empty() {
                 return Ok(total_count);
             }
-            let answer = self.fetch_entries(peer, &pending, true).await?;
-            pending.drain(..answer.len());
-            let store_answer = |transfer: &Self| {
-                answer.into_iter().map(|(index, entry)| transfer.store_entry(index, entry).map(usize::from)).sum()
+            let response = self.fetch_entries(peer, &pending, true).await?;
+            pending.drain(..response.len());
+            let store_response = |transfer: &Self| {
+                response.into_iter().map(|(index, entry)| transfer.store_entry(index, entry).map(usize::from)).sum()
             };
-            let stored_count: usize = self.write_durably(store_answer).await.map_err(|error| error.to_string())?;
+            let stored_count: usize = self.write_durably(store_response).await.map_err(|error| error.to_string())?;
             self.progress.tip_index.send_modify(|_| {});
             if stored_count == 0 && !pending.is_empty() {
                 return Err("a partial answer has no committed entry".into());
@@ -165,10 +165,10 @@ impl EntryTransfer {
         if indexes.is_empty() {
             return Ok(None);
         }
-        let answer = self.fetch_entries(peer, &indexes, false).await?;
-        let last_index = answer.last().map(|&(index, _)| index);
-        let store_answer = move |transfer: &Self| {
-            for (index, LogEntry { certificate, .. }) in answer {
+        let response = self.fetch_entries(peer, &indexes, false).await?;
+        let last_index = response.last().map(|&(index, _)| index);
+        let store_response = move |transfer: &Self| {
+            for (index, LogEntry { certificate, .. }) in response {
                 if let Some(certificate) = certificate.filter(|_| !transfer.store.certificates.contains_index(index))
                     && let Some(hash) = transfer.find_committed_hash(index)?
                 {
@@ -177,7 +177,7 @@ impl EntryTransfer {
             }
             Ok(last_index)
         };
-        self.write_durably(store_answer).await.map_err(|error| error.to_string())
+        self.write_durably(store_response).await.map_err(|error| error.to_string())
     }
 
     /// Stores the committed entries and the certificates that an earlier release has cut from the archives, and

@@ -174,13 +174,13 @@ impl BaseClient {
         Ok(states.max_by_key(|state| state.header.block()).expect("the last state is present"))
     }
 
-    /// Fills `states` until it has as many as `count_answers` gives for the number of validators. It repeats the request to
+    /// Fills `states` until it has as many as `count_responses` gives for the number of validators. It repeats the request to
     /// each validator on its own, so that an unreachable one delays no other, and starts again after a handover.
     async fn poll_validators(
         &self,
         min_height: Height,
         chains: &ChainFilter,
-        count_answers: fn(usize) -> usize,
+        count_responses: fn(usize) -> usize,
         states: &mut BTreeMap<NodeId, FinalizedState>,
         mut report_error: impl FnMut(FetchError),
     ) -> Result<FinalizedState, UnsupportedRules> {
@@ -189,11 +189,11 @@ impl BaseClient {
             if is_retry {
                 self.runtime().sleep(RETRY_DELAY).await;
             }
-            let answer = self.network().call_with_idle_timeout(validator, request, CALL_TIMEOUT).await;
-            if matches!(answer, Err(NetworkError::Malformed { .. })) {
+            let response = self.network().call_with_idle_timeout(validator, request, CALL_TIMEOUT).await;
+            if matches!(response, Err(NetworkError::Malformed { .. })) {
                 self.check_rules_version(validator).await?;
             }
-            Ok((validator, answer))
+            Ok((validator, response))
         };
         let call_all = |epoch: &ValidatorEpoch| {
             FuturesUnordered::from_iter(epoch.validators.iter().map(|&validator| call_validator(validator, false)))
@@ -201,9 +201,9 @@ impl BaseClient {
         let mut epoch = self.get_epoch();
         let mut calls = call_all(&epoch);
         loop {
-            let (validator, answer) =
+            let (validator, response) =
                 calls.next().await.expect("a validator is asked again until it has `min_height`")?;
-            match answer.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
+            match response.map(|checkpoint| self.light_client().verify_checkpoint(checkpoint, None, chains)) {
                 Ok(Ok(state)) => {
                     self.learn_addresses(&state.registry);
                     states.insert(validator, state);
@@ -219,7 +219,7 @@ impl BaseClient {
                 continue;
             }
             let is_recent = |state: &&FinalizedState| state.header.block().height >= min_height;
-            if states.len() >= count_answers(epoch.validators.len())
+            if states.len() >= count_responses(epoch.validators.len())
                 && let Some(newest) = states.values().filter(is_recent).max_by_key(|state| state.header.block())
             {
                 return Ok(newest.clone());

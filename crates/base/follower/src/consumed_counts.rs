@@ -61,14 +61,14 @@ pub async fn fetch_consumed_counts(
         spec.operators.iter().chain(&spec.verifiers).copied().choose_multiple(&mut network.runtime().create_rng(), 2);
     let mut request = GetChannels { chain: spec.id, peers: queues.iter().map(|queue| queue.producer).collect() };
     request.peers.dedup();
-    let mut answers: FuturesUnordered<_> =
+    let mut responses: FuturesUnordered<_> =
         nodes.into_iter().map(|node| network.call(node, &request, timeout)).collect();
 
     let is_proved = |proofs: &ChannelProofs| {
         get_chains_root(proofs.header).is_some_and(|root| verify_channel_proofs(proofs, spec.id, root))
     };
     let proofs = loop {
-        if let Some(proofs) = answers.next().await?.ok().filter(is_proved) {
+        if let Some(proofs) = responses.next().await?.ok().filter(is_proved) {
             break proofs;
         }
     };

@@ -158,9 +158,9 @@ impl Finder {
         let mut calls: FuturesUnordered<_> =
             epoch.validators.iter().map(|&validator| self.network.call(validator, &request, CALL_TIMEOUT)).collect();
         while self.is_proof_outdated()
-            && let Some(answer) = calls.next().await
+            && let Some(response) = calls.next().await
         {
-            answer.into_iter().for_each(|checkpoint| self.accept_received_proof(checkpoint));
+            response.into_iter().for_each(|checkpoint| self.accept_received_proof(checkpoint));
         }
     }
 

@@ -195,9 +195,9 @@ impl BaseFeed {
         let dropped = self.sources.drain(RETAINED_SOURCE_COUNT.min(self.sources.len())..);
         self.idle_validators.extend(dropped.filter_map(|source| source.find_peer()));
         let is_settled = |source: &Source| source.lag.is_retained && source.lag.compute_rank(block_count, now) == 0;
-        let should_rest = self.sources.iter().all(is_settled);
+        let should_idle = self.sources.iter().all(is_settled);
         self.sources.iter_mut().for_each(|source| source.lag.is_retained = true);
-        if !should_rest {
+        if !should_idle {
             self.trials = Trials::start(now);
             self.add_sources(RETAINED_SOURCE_COUNT + 1);
         }

@@ -13,7 +13,7 @@ pub(crate) const RETAINED_SOURCE_COUNT: usize = 2;
 /// The duration of each half of a trial. The first lets the new source connect and catch up.
 const PHASE_DURATION: Duration = Duration::from_millis(500);
 /// The pause after a trial that has found no better source.
-const REST_DURATION: Duration = Duration::from_secs(3);
+const IDLE_DURATION: Duration = Duration::from_secs(3);
 /// Smaller differences in the lag of a block do not count, or all feeds would choose the same validators.
 const LAG_RESOLUTION: Duration = Duration::from_millis(10);
 
@@ -62,7 +62,7 @@ pub(crate) enum TrialStep {
 
 #[derive(Clone, Copy)]
 enum Phase {
-    Rest,
+    Idle,
     Connection,
     Measurement { block_count: u32 },
 }
@@ -85,10 +85,10 @@ impl Trials {
             *block_count += 1;
         }
         let (duration, next_phase, step) = match self.phase {
-            Phase::Rest => (REST_DURATION, Phase::Connection, TrialStep::AddSource),
+            Phase::Idle => (IDLE_DURATION, Phase::Connection, TrialStep::AddSource),
             Phase::Connection => (PHASE_DURATION, Phase::Measurement { block_count: 0 }, TrialStep::StartMeasurement),
             Phase::Measurement { block_count } => {
-                (PHASE_DURATION, Phase::Rest, TrialStep::SelectSources { block_count })
+                (PHASE_DURATION, Phase::Idle, TrialStep::SelectSources { block_count })
             }
         };
         (now - self.phase_started_at >= duration.max(4 * round_trip)).then(|| {

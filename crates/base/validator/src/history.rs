@@ -11,7 +11,7 @@ use crate::queries::refuse_unfinalized;
 use crate::validator::{Validator, convert_read_error};
 
 /// An answer to [`GetInputs`] ends with the input that reaches this size.
-const MAX_INPUT_ANSWER_BYTES: usize = 1 << 20;
+const MAX_INPUT_RESPONSE_BYTES: usize = 1 << 20;
 /// Blocks that one such answer searches. It exceeds the distance from an input to the next settlement snapshot.
 const MAX_SEARCHED_BLOCKS: usize = 4 * SNAPSHOT_INTERVAL as usize;
 
@@ -83,7 +83,7 @@ impl Validator {
         let (mut inputs, mut byte_count) = (Vec::new(), 0);
         for number in (request.first_number..=request.last_number).rev() {
             let input = self.archive.read_pinned_input(request.chain, number).map_err(convert_read_error)?;
-            let Some(input) = input.filter(|_| byte_count < MAX_INPUT_ANSWER_BYTES) else { break };
+            let Some(input) = input.filter(|_| byte_count < MAX_INPUT_RESPONSE_BYTES) else { break };
             byte_count += codec::get_encoded_length(&input);
             inputs.push(input);
         }
@@ -106,7 +106,7 @@ impl Validator {
             for input in updates.flat_map(|update| &update.inputs).rev().filter(|input| input.number <= last_number) {
                 byte_count += codec::get_encoded_length(input);
                 inputs.push(input.clone());
-                if input.number <= first_number || byte_count >= MAX_INPUT_ANSWER_BYTES {
+                if input.number <= first_number || byte_count >= MAX_INPUT_RESPONSE_BYTES {
                     return Ok(inputs);
                 }
             }

@@ -14,10 +14,10 @@ use interlane_wire::base::{
 use crate::chain::{CommittedBlock, FinalizedState, SNAPSHOT_INTERVAL};
 use crate::validator::{Validator, convert_read_error};
 
-const MAX_HEADERS_PER_ANSWER: u32 = 2048;
-const MAX_BLOCKS_PER_ANSWER: u32 = 256;
+const MAX_HEADERS_PER_RESPONSE: u32 = 2048;
+const MAX_BLOCKS_PER_RESPONSE: u32 = 256;
 /// An answer ends with the block that reaches this size.
-const MAX_BLOCK_ANSWER_BYTES: usize = 4 << 20;
+const MAX_BLOCK_RESPONSE_BYTES: usize = 4 << 20;
 
 impl Validator {
     pub fn get_status(&self) -> BaseStatus {
@@ -143,7 +143,7 @@ impl Validator {
 
     pub fn get_headers(&self, GetHeaders { last, count }: GetHeaders) -> Result<Vec<Header>, RequestError> {
         let mut headers = Vec::<Header>::new();
-        for height in (0..=last.height).rev().take(count.min(MAX_HEADERS_PER_ANSWER) as usize) {
+        for height in (0..=last.height).rev().take(count.min(MAX_HEADERS_PER_RESPONSE) as usize) {
             let expected_hash = headers.last().map_or(last.hash, |child| child.parent_hash);
             match self.read_any_header(height) {
                 Ok(record) if record.hash == expected_hash => headers.push(record.header),
@@ -166,14 +166,15 @@ impl Validator {
         let _permit = self.query_permits.0.acquire_permit(&self.network, peer).await;
         let finalized_height = self.chain.read().finalized.header.height;
         let (mut blocks, mut byte_count) = (Vec::new(), 0);
-        for height in (request.start_height..=finalized_height).take(request.count.min(MAX_BLOCKS_PER_ANSWER) as usize)
+        for height in
+            (request.start_height..=finalized_height).take(request.count.min(MAX_BLOCKS_PER_RESPONSE) as usize)
         {
             let entry = self.log.get_entry(self.get_header(height)?.header.log_index).await;
             let entry =
                 entry.ok_or_else(|| RequestError::NotFound(format!("the log has no body for base height {height}")))?;
             byte_count += codec::get_encoded_length(&entry.block);
             blocks.push(Arc::unwrap_or_clone(entry.block));
-            if byte_count >= MAX_BLOCK_ANSWER_BYTES {
+            if byte_count >= MAX_BLOCK_RESPONSE_BYTES {
                 break;
             }
         }

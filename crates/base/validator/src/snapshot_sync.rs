@@ -98,8 +98,8 @@ impl Validator {
         let calls = peers.iter().map(|&peer| self.network.call(peer, &ListSettlementSnapshots, LIST_TIMEOUT));
         let mut holders = BTreeMap::<SnapshotInfo, BTreeSet<NodeId>>::new();
         let mut pruned_heights = Vec::new();
-        for (&peer, answer) in peers.iter().zip(join_all(calls).await) {
-            let Ok(snapshots @ [oldest, ..]) = answer.as_deref() else { continue };
+        for (&peer, response) in peers.iter().zip(join_all(calls).await) {
+            let Ok(snapshots @ [oldest, ..]) = response.as_deref() else { continue };
             pruned_heights.extend((oldest.log_index >= missing_index).then_some(oldest.height));
             for info in snapshots.iter().take(1 + MAX_LISTED_SNAPSHOTS).filter(|info| info.log_index >= missing_index) {
                 holders.entry(*info).or_default().insert(peer);
@@ -249,8 +249,8 @@ impl Validator {
     /// Returns the state that `info` identifies, with the unverified log floor of `peer`.
     async fn fetch_snapshot(&self, peer: NodeId, info: SnapshotInfo) -> Result<(Settlement, CertifiedHeader), String> {
         let request = GetSettlementSnapshot { height: info.height };
-        let answer = self.network.call_with_idle_timeout(peer, &request, DOWNLOAD_IDLE_TIMEOUT).await;
-        let SettlementSnapshot { state, log_floor } = answer.map_err(|error| error.to_string())?;
+        let response = self.network.call_with_idle_timeout(peer, &request, DOWNLOAD_IDLE_TIMEOUT).await;
+        let SettlementSnapshot { state, log_floor } = response.map_err(|error| error.to_string())?;
         let hash = interlane_primitives::hash_settlement_snapshot(&state);
         if hash != info.hash {
             return Err(format!("wrong snapshot hash: expected {}, actual {hash}", info.hash));

@@ -123,8 +123,8 @@ impl Client {
             let endpoints = self.get_endpoints(transfer.chain)?;
             loop {
                 let replies = endpoints.broadcast_request(|rpc| self.submit_bytes(rpc, transfer)).await;
-                let answers = replies.iter().filter(|reply| !matches!(reply, Err(ClientError::Unavailable(_))));
-                if answers.count() == endpoints.get_count() || Instant::now() >= retry_deadline {
+                let responses = replies.iter().filter(|reply| !matches!(reply, Err(ClientError::Unavailable(_))));
+                if responses.count() == endpoints.get_count() || Instant::now() >= retry_deadline {
                     break;
                 }
                 sleep(self.get_retry_interval() / 10).await;

@@ -128,8 +128,8 @@ impl Client {
     where
         F: Future<Output = Result<(u64, T), ClientError>>,
     {
-        let answers = self.get_endpoints(chain)?.fetch_answers(2, request).await?;
-        Ok(answers.into_iter().max_by_key(|(timestamp_ms, _)| *timestamp_ms).expect("there is an answer").1)
+        let responses = self.get_endpoints(chain)?.fetch_responses(2, request).await?;
+        Ok(responses.into_iter().max_by_key(|(timestamp_ms, _)| *timestamp_ms).expect("there is an answer").1)
     }
 
     /// Returns the assets from index 0 to at least `last`, if that exists. It asks a node only if the genesis lacks it.
@@ -157,7 +157,7 @@ impl Client {
     pub async fn get_balance(&self, chain: ChainId, asset: Address, holder: Address) -> Result<Amount, ClientError> {
         let endpoints = self.get_endpoints(chain)?;
         if self.options.trusts_nodes && asset.is_zero() {
-            let balance = endpoints.fetch_agreed_answer(|rpc| async move {
+            let balance = endpoints.fetch_agreed_response(|rpc| async move {
                 Ok(rpc.request::<U128, _>("eth_getBalance", (holder, "latest")).await?)
             });
             return Ok(balance.await?.to());

@@ -60,12 +60,12 @@ impl Client {
         is_unavailable: impl Fn(ChainId) -> bool,
     ) -> Result<Option<MessageStatus>, ClientError> {
         let source_endpoints = self.get_endpoints(source)?;
-        let Some(mut message) = source_endpoints.find_answer(|rpc| self.fetch_sending(rpc, source, id)).await? else {
+        let Some(mut message) = source_endpoints.find_response(|rpc| self.fetch_sending(rpc, source, id)).await? else {
             return Ok(None);
         };
         let delivery = match self.get_endpoints(message.destination) {
             Ok(_) if is_unavailable(message.destination) => Err(ClientError::Unavailable("it is unavailable".into())),
-            Ok(endpoints) => endpoints.find_answer(|rpc| self.fetch_delivery(rpc, &message)).await,
+            Ok(endpoints) => endpoints.find_response(|rpc| self.fetch_delivery(rpc, &message)).await,
             Err(error) => Err(error),
         };
         match delivery {
@@ -73,7 +73,7 @@ impl Client {
             Ok(Some((delivered, None))) => message = delivered,
             Ok(Some((delivered, Some(index)))) => {
                 message = source_endpoints
-                    .find_answer(|rpc| self.fetch_return(rpc, &delivered, index))
+                    .find_response(|rpc| self.fetch_return(rpc, &delivered, index))
                     .await?
                     .unwrap_or(delivered);
             }

@@ -133,7 +133,7 @@ impl Client {
     where
         F: Future<Output = Result<Option<T>, ClientError>>,
     {
-        self.get_endpoints(chain)?.find_answer(request).await
+        self.get_endpoints(chain)?.find_response(request).await
     }
 
     /// Returns the registry, with a failure for each of its chains that the network file lacks. If the ledger does not

@@ -170,7 +170,7 @@ impl Client {
             };
             Ok(payouts.iter().zip(expiries_ms).map(find_status).collect())
         };
-        self.get_endpoints(chain)?.fetch_agreed_answer(fetch_statuses).await
+        self.get_endpoints(chain)?.fetch_agreed_response(fetch_statuses).await
     }
 
     /// Returns the hashes of the transactions in which any endpoint says that `sender` has used one of `references`.
@@ -194,11 +194,11 @@ impl Client {
             Ok(rpc.request::<Vec<Log>, _>("eth_getLogs", [filter]).await?)
         };
         let replies = self.get_endpoints(chain)?.broadcast_request(fetch_logs).await;
-        let (answers, mut failures): (Vec<_>, Vec<_>) = replies.into_iter().partition(Result::is_ok);
-        if let Some(Err(error)) = failures.pop().filter(|_| answers.is_empty()) {
+        let (responses, mut failures): (Vec<_>, Vec<_>) = replies.into_iter().partition(Result::is_ok);
+        if let Some(Err(error)) = failures.pop().filter(|_| responses.is_empty()) {
             return Err(error);
         }
-        let logs = answers.into_iter().flatten().flat_map(|logs| logs.into_iter().take(references.len()));
+        let logs = responses.into_iter().flatten().flat_map(|logs| logs.into_iter().take(references.len()));
         Ok(logs.map(|log| log.transaction_hash).collect())
     }
 }
@@ -329,7 +329,7 @@ impl<F: FnMut(&[PayoutResult])> PayoutRun<'_, F> {
                 let polling = async { Ok(endpoints.poll_each(interval, record_error, fetch_outcomes, |_| true).await) };
                 let operation = format!("the outcome of message {last_nonce} on chain {destination}");
                 let outcomes = match client.limit_time(operation, &last_failure, polling).await {
-                    Ok(mut answers) => answers.swap_remove(0),
+                    Ok(mut responses) => responses.swap_remove(0),
                     Err(error) => {
                         messages.values().for_each(|&index| self.results[index].error = Some(error.to_string()));
                         break;

@@ -119,7 +119,7 @@ impl Replacement {
 impl Client {
     /// Returns the receipt of the transaction with `hash`, if it is finalized.
     pub async fn get_receipt(&self, chain: ChainId, hash: Hash) -> Result<Option<TransactionReceipt>, ClientError> {
-        self.get_endpoints(chain)?.find_answer(|rpc| self.fetch_receipt(rpc, chain, hash)).await
+        self.get_endpoints(chain)?.find_response(|rpc| self.fetch_receipt(rpc, chain, hash)).await
     }
 
     /// Waits until the transaction with `hash` is finalized.
@@ -181,11 +181,16 @@ impl Client {
             found[found.len() - 1]
         };
         // Without a quorum, as with one URL, only the rival's proof decides, so every block is searched.
-        let wait_for_rival = async {
+        let wait_for_conflict = async {
             sleep(self.get_retry_interval() * 2).await;
-            let find_rival = |rpc| self.find_rival(rpc, transaction);
+            let find_conflicting_transaction = |rpc| self.find_conflicting_transaction(rpc, transaction);
             endpoints
-                .poll_each(self.get_retry_interval(), |error| last_failure.record_error(error), find_rival, |_| true)
+                .poll_each(
+                    self.get_retry_interval(),
+                    |error| last_failure.record_error(error),
+                    find_conflicting_transaction,
+                    |_| true,
+                )
                 .await[0]
         };
         let wait_for_pruning = async {
@@ -203,7 +208,7 @@ impl Client {
             biased;
             receipt = self.poll_receipt(chain, hash, last_failure) => receipt,
             replacement = wait_for_replacement => Err(replacement.into_error(transaction)),
-            replacement = wait_for_rival => Err(replacement.into_error(transaction)),
+            replacement = wait_for_conflict => Err(replacement.into_error(transaction)),
             () = wait_for_pruning => Err(ClientError::OutcomePruned { nonce, hash }),
         }
     }
@@ -276,7 +281,7 @@ impl Client {
     }
 
     /// Searches all blocks that can hold another transaction with the nonce of `transaction`, and proves it.
-    async fn find_rival(
+    async fn find_conflicting_transaction(
         &self,
         rpc: HttpClient,
         transaction: &SignedTransaction,
@@ -313,8 +318,9 @@ impl Client {
             Ok(Some(payment)) => Some(payment),
             _ => search_blocks(rpc, transaction, numbers).await?,
         };
-        let is_rival = |other: &SignedTransaction| (other.sender, other.nonce) == (sender, nonce) && other.hash != hash;
-        let Some(other) = candidate.filter(is_rival) else { return Ok(None) };
+        let is_conflicting =
+            |other: &SignedTransaction| (other.sender, other.nonce) == (sender, nonce) && other.hash != hash;
+        let Some(other) = candidate.filter(is_conflicting) else { return Ok(None) };
         let Some(receipt) = self.fetch_receipt(rpc.clone(), chain, other.hash).await? else { return Ok(None) };
         Ok(Some(match (transaction.is_cancellation(), other.is_cancellation()) {
             (false, true) => Replacement::Proved(ConflictingTransaction::Cancellation),

@@ -66,7 +66,7 @@ impl Client {
             Route::Sequencer => Ok(rpc.submit_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
             Route::Forced => Ok(rpc.force_delivery(Encoded(SubmittedDelivery(delivery.clone()))).await?),
         };
-        self.get_endpoints(queue.consumer)?.fetch_answers(2, submit).await?;
+        self.get_endpoints(queue.consumer)?.fetch_responses(2, submit).await?;
         Ok(delivery.end())
     }
 
@@ -79,7 +79,7 @@ impl Client {
             Ok(self.verifier.verify_channel(queue.consumer, queue.producer, &proof)?.get_consumed_count(queue.kind))
         };
         // The counter only grows, so an endpoint that is stale or denies the channel gives the lower one.
-        Ok(self.get_endpoints(queue.consumer)?.fetch_answers(2, fetch_count).await?.into_iter().fold(0, u64::max))
+        Ok(self.get_endpoints(queue.consumer)?.fetch_responses(2, fetch_count).await?.into_iter().fold(0, u64::max))
     }
 
     /// Keeps submitting the next entries of `queue`.

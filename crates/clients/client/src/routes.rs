@@ -61,13 +61,13 @@ impl Client {
     }
 
     async fn trace_hop(&self, chain: ChainId, hash: Hash) -> Result<Option<Hop>, ClientError> {
-        self.get_endpoints(chain)?.find_answer(|rpc| fetch_hop(rpc, hash)).await
+        self.get_endpoints(chain)?.find_response(|rpc| fetch_hop(rpc, hash)).await
     }
 
     /// Returns the hop that has sent message `id`.
     async fn trace_sending_hop(&self, source: ChainId, id: Hash) -> Result<Option<Hop>, ClientError> {
         // Only the source's step is needed, so an outage of the destination is not waited for.
-        let status = self.get_endpoints(source)?.find_answer(|rpc| async move {
+        let status = self.get_endpoints(source)?.find_response(|rpc| async move {
             Ok(interlane_rpc_types::InterlaneApiClient::get_message_status(&rpc, id)
                 .await?
                 .and_then(|status| status.queued))
@@ -103,7 +103,7 @@ impl Client {
         let call =
             &json!({ "from": sender, "to": request.to, "value": U256::from(request.value), "input": request.input });
         let fetch_route = |rpc: HttpClient| async move { Ok(rpc.request("interlane_simulateRoute", [call]).await?) };
-        self.get_endpoints(request.chain)?.fetch_answers(count, fetch_route).await
+        self.get_endpoints(request.chain)?.fetch_responses(count, fetch_route).await
     }
 
     /// Returns `request` with the gas limit that its call needs, unless it has one. It fails with

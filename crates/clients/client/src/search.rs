@@ -24,7 +24,7 @@ pub struct DropReport {
 }
 
 /// What one chain establishes about a hash.
-enum Finding {
+enum ChainMatch {
     Proved(Vec<MessageStatus>),
     /// The hash is that of a finalized transaction that reverted.
     Reverted,
@@ -47,15 +47,15 @@ impl Client {
         chain: ChainId,
         hash: Hash,
     ) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        self.search_chain(chain, hash).await?.map(|finding| finding.into_messages(hash)).transpose()
+        self.search_chain(chain, hash).await?.map(|chain_match| chain_match.into_messages(hash)).transpose()
     }
 
     /// Searches every chain for a message with the id `hash`, or for a transaction with that hash, like
     /// [`Self::get_transaction_messages`]. A transaction that waits in a pool is found by [`Self::find_transaction`].
     pub async fn find_messages(&self, hash: Hash) -> Result<Option<Vec<MessageStatus>>, ClientError> {
-        let is_proved = |finding: &Finding| !matches!(finding, Finding::Pending(_));
-        let finding = self.search_chains(|chain| self.search_chain(chain, hash), is_proved).await?;
-        finding.map(|finding| finding.into_messages(hash)).transpose()
+        let is_proved = |chain_match: &ChainMatch| !matches!(chain_match, ChainMatch::Pending(_));
+        let chain_match = self.search_chains(|chain| self.search_chain(chain, hash), is_proved).await?;
+        chain_match.map(|chain_match| chain_match.into_messages(hash)).transpose()
     }
 
     /// Searches the pools and the history of every chain for the signed transaction with `hash`.
@@ -143,7 +143,7 @@ impl Client {
         fallback
     }
 
-    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+    async fn search_chain(&self, chain: ChainId, hash: Hash) -> Result<Option<ChainMatch>, ClientError> {
         let mut retry_deadline = None;
         loop {
             let absence = match self.find_finalized_messages(chain, hash).await {
@@ -151,7 +151,7 @@ impl Client {
                 absence => absence,
             };
             match self.fetch_report(chain, hash).await {
-                Ok(Report::Pending(messages)) => return Ok(Some(Finding::Pending(messages))),
+                Ok(Report::Pending(messages)) => return Ok(Some(ChainMatch::Pending(messages))),
                 Ok(Report::NoMessages) => return absence,
                 // Either the message was finalized between the two queries, or the nodes cannot prove it.
                 Ok(Report::Finalized) => {}
@@ -165,7 +165,7 @@ impl Client {
         }
     }
 
-    async fn find_finalized_messages(&self, chain: ChainId, hash: Hash) -> Result<Option<Finding>, ClientError> {
+    async fn find_finalized_messages(&self, chain: ChainId, hash: Hash) -> Result<Option<ChainMatch>, ClientError> {
         // The result is whether the transaction succeeded, and the ids of its messages.
         let find_ids = |rpc: HttpClient| async move {
             let (message, receipt) =
@@ -182,9 +182,9 @@ impl Client {
                 (message, receipt) => message.and(receipt).map(|_| None),
             }
         };
-        Ok(match self.get_endpoints(chain)?.find_answer_or_deny(find_ids).await? {
-            Some((true, ids)) => Some(Finding::Proved(self.get_sent_messages(chain, ids).await?)),
-            Some((false, _)) => Some(Finding::Reverted),
+        Ok(match self.get_endpoints(chain)?.find_response_or_deny(find_ids).await? {
+            Some((true, ids)) => Some(ChainMatch::Proved(self.get_sent_messages(chain, ids).await?)),
+            Some((false, _)) => Some(ChainMatch::Reverted),
             None => None,
         })
     }
@@ -236,11 +236,11 @@ impl Client {
                 Report::Finalized
             })
         };
-        self.get_endpoints(chain)?.fetch_agreed_answer(fetch_messages).await
+        self.get_endpoints(chain)?.fetch_agreed_response(fetch_messages).await
     }
 }
 
-impl Finding {
+impl ChainMatch {
     fn into_messages(self, hash: Hash) -> Result<Vec<MessageStatus>, ClientError> {
         match self {
             Self::Proved(messages) | Self::Pending(messages) => Ok(messages),

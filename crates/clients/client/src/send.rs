@@ -85,7 +85,7 @@ impl Client {
         if matches!(request.deadline, Deadline::Default | Deadline::After(_)) {
             // The verifier keeps the timestamp of the proof's header, which one endpoint could choose too old.
             let fetch_proof = |rpc| async move { self.fetch_account(&rpc, chain, recipient).await };
-            self.get_endpoints(chain)?.fetch_answers(2, fetch_proof).await?;
+            self.get_endpoints(chain)?.fetch_responses(2, fetch_proof).await?;
         }
         Ok(self.build_send(request))
     }

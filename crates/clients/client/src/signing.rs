@@ -60,9 +60,9 @@ impl SignedTransaction {
         else {
             return false;
         };
-        let is_dearer =
+        let has_higher_fee =
             new.max_fee_per_gas > old.max_fee_per_gas || new.max_priority_fee_per_gas > old.max_priority_fee_per_gas;
-        is_dearer && (new.to, new.value, new.input) == (old.to, old.value, old.input)
+        has_higher_fee && (new.to, new.value, new.input) == (old.to, old.value, old.input)
     }
 
     /// Returns the rollup and the hash of the transaction that this ledger transaction asks the gateway to force.
@@ -214,7 +214,7 @@ impl Client {
     /// A nonce that is too high leaves a transaction that executes at an unknown time, and one that is too low only
     /// loses a race. So this takes the lower of two reports, from endpoints that prove that they serve `chain`.
     pub(crate) async fn fetch_sender_state(&self, chain: ChainId, sender: Address) -> Result<SenderState, ClientError> {
-        let states = self.get_endpoints(chain)?.fetch_answers(2, |rpc| async move {
+        let states = self.get_endpoints(chain)?.fetch_responses(2, |rpc| async move {
             let fetch_pending_nonce =
                 async { Ok(rpc.request::<U64, _>("eth_getTransactionCount", (sender, "pending")).await?.to()) };
             let ((account, block_number), pending_nonce) =

@@ -64,7 +64,7 @@ impl Client {
             })
         };
         let endpoints = self.get_endpoints(chain?).ok()?;
-        match endpoints.find_agreed_answer(fetch_step).await {
+        match endpoints.find_agreed_response(fetch_step).await {
             Ok(step) => Some(step),
             Err(_) => endpoints.broadcast_request(prove_step).await.into_iter().flatten().flatten().next(),
         }

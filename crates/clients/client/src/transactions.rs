@@ -39,7 +39,7 @@ impl Client {
     ) -> Result<T::Return, ClientError> {
         let request = &json!({ "to": contract, "input": Bytes::from(call.abi_encode()) });
         let send_call = |rpc: HttpClient| async move { Ok(rpc.request("eth_call", (request, "latest")).await?) };
-        let output: Bytes = self.get_endpoints(chain)?.fetch_agreed_answer(send_call).await?;
+        let output: Bytes = self.get_endpoints(chain)?.fetch_agreed_response(send_call).await?;
         let expected = format!("the result of {}", T::SIGNATURE);
         Ok(T::abi_decode_returns(&output).map_err(|_| InvalidResponse::Mismatch {
             field: "output",
@@ -51,7 +51,7 @@ impl Client {
     /// Returns the finalized code at `address`. The answer is not proved; two endpoints agree on it.
     pub async fn fetch_code(&self, chain: ChainId, address: Address) -> Result<Bytes, ClientError> {
         let read_code = |rpc: HttpClient| async move { Ok(rpc.request("eth_getCode", (address, "latest")).await?) };
-        self.get_endpoints(chain)?.fetch_agreed_answer(read_code).await
+        self.get_endpoints(chain)?.fetch_agreed_response(read_code).await
     }
 
     /// Executes `request` exactly once, and returns its finalized receipt.
@@ -114,7 +114,7 @@ impl Client {
     /// then lose it, so only [`Self::execute_transaction`] ensures an outcome.
     pub async fn submit_transaction(&self, transaction: &SignedTransaction) -> Result<(), ClientError> {
         let endpoints = self.get_endpoints(transaction.chain)?;
-        let replies = endpoints.fetch_answers(2, |rpc| self.submit_and_reserve(rpc, transaction)).await?;
+        let replies = endpoints.fetch_responses(2, |rpc| self.submit_and_reserve(rpc, transaction)).await?;
         let admission_count = replies.into_iter().filter(|&reply| reply == Acceptance::Admitted).count();
         self.submissions.lock().record_submission(transaction, admission_count >= 2);
         Ok(())

@@ -89,13 +89,13 @@ impl HealthSampler {
     }
 
     pub async fn take_sample(&self, explorer: &Explorer) -> Result<(), ClientError> {
-        let (mut rows, answers) = tokio::join!(
+        let (mut rows, responses) = tokio::join!(
             join_all(explorer.client.network().nodes.iter().map(|node| self.check_process(node))),
             join_all(self.endpoints.values().map(|endpoints| fetch_statuses(endpoints))),
         );
         // Only a devnet's file lists processes. Elsewhere, the nodes that serve RPC are all that can be seen.
         if rows.is_empty() {
-            rows.extend(self.endpoints.keys().zip(&answers).map(|(address, results)| {
+            rows.extend(self.endpoints.keys().zip(&responses).map(|(address, results)| {
                 NodeRow {
                     name: address.clone(),
                     problem: results
@@ -105,7 +105,7 @@ impl HealthSampler {
                 }
             }));
         }
-        let statuses: Vec<_> = answers.into_iter().flatten().flatten().collect();
+        let statuses: Vec<_> = responses.into_iter().flatten().flatten().collect();
         let mut rates = BTreeMap::<_, Vec<_>>::new();
         for (chain, rate) in statuses.iter().filter_map(|(status, rate)| Some((status.chain_id, (*rate)?))) {
             rates.entry(chain).or_default().push(rate);

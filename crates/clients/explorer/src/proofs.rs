@@ -36,7 +36,7 @@ fn summarize_proof(
     method: &'static str,
     statement: String,
     path: ChannelProof,
-    answer: impl Serialize,
+    response: impl Serialize,
 ) -> ProofSummary {
     let ChainProof { finality, chain } = path.chain;
     let (header, commitment) = (&finality.headers[0], chain.record.commitment);
@@ -50,7 +50,7 @@ fn summarize_proof(
         base_block: header.compute_ref(),
         signature_count: codec::decode(&finality.certificate)
             .map_or(0, |decoded: LogCertificate| decoded.signatures.len()),
-        encoding: serde_json::json!(answer),
+        encoding: serde_json::json!(response),
     }
 }
 
@@ -62,25 +62,25 @@ type ProofResult = Result<Option<ProofSummary>, ClientError>;
 
 impl Explorer {
     async fn prove_queued(&self, rpc: HttpClient, message: &MessageStatus) -> ProofResult {
-        let answer = rpc.get_delivery_proof(message.destination, QueueKind::Messages, message.nonce, 1).await?;
-        self.verifier.verify_message(message.source, message.id, answer.0.clone())?;
-        let path = extract_channel_proof(answer.0.clone());
+        let response = rpc.get_delivery_proof(message.destination, QueueKind::Messages, message.nonce, 1).await?;
+        self.verifier.verify_message(message.source, message.id, response.0.clone())?;
+        let path = extract_channel_proof(response.0.clone());
         let statement =
             format!("The message is leaf {} of a queue of {}.", message.nonce, path.channel.record.messages.leaf_count);
-        Ok(Some(summarize_proof("interlane_getDeliveryProof", statement, path, answer)))
+        Ok(Some(summarize_proof("interlane_getDeliveryProof", statement, path, response)))
     }
 
     async fn prove_delivered(&self, rpc: HttpClient, message: &MessageStatus) -> ProofResult {
-        let Some(answer) = rpc.get_outcome_proof(message.source, message.nonce).await? else { return Ok(None) };
-        self.verifier.verify_outcome(message.source, message.destination, message.nonce, answer.0.clone())?;
-        let path = match answer.0.clone() {
+        let Some(response) = rpc.get_outcome_proof(message.source, message.nonce).await? else { return Ok(None) };
+        self.verifier.verify_outcome(message.source, message.destination, message.nonce, response.0.clone())?;
+        let path = match response.0.clone() {
             OutcomeProof::NoReturns(proof) => *proof,
             OutcomeProof::Returns(proof) => extract_channel_proof(*proof),
         };
         let (next_nonce, nonce) = (path.channel.record.consumed_messages, message.nonce);
         let verb = if message.status == Status::Executed { "skips" } else { "holds" };
         let statement = format!("The channel's next nonce is {next_nonce}, and its return queue {verb} nonce {nonce}.");
-        Ok(Some(summarize_proof("interlane_getOutcomeProof", statement, path, answer)))
+        Ok(Some(summarize_proof("interlane_getOutcomeProof", statement, path, response)))
     }
 
     async fn find_return_proof(&self, message: &MessageStatus) -> ProofResult {

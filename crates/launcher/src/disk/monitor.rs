@@ -229,8 +229,8 @@ impl Monitor {
         let epoch = Handovers::attach(network, genesis.registry.get_validator_epoch()).epochs().get_newest();
         let expected = if prunes_log { get_fault_tolerance(epoch.validators.len()) + 1 } else { 1 };
         let peers = epoch.validators.iter().filter(|&&peer| peer != network.node_id());
-        let answers = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;
-        let actual = answers.iter().filter(|answer| matches!(answer, Ok(true))).count();
+        let responses = join_all(peers.map(|&peer| network.call(peer, &HasIntactLog, PEER_TIMEOUT))).await;
+        let actual = responses.iter().filter(|response| matches!(response, Ok(true))).count();
         if actual < expected {
             return Err(format!(
                 "too few other validators have an intact log to rebuild from: expected {expected}, actual {actual}; \

@@ -83,11 +83,12 @@ impl Transfers {
 
     /// Returns the well-formed deliveries that `node` provides. Their headers are not checked.
     async fn request_deliveries(&self, node: NodeId, request: &GetDeliveries) -> Vec<ProvenDelivery> {
-        let answers = self.network.call(node, request, self.compute_timeout(0) + FETCH_TRANSFER_TIME).await;
-        let answers = answers.inspect_err(|error| debug!(%node, %error, "cannot fetch deliveries")).unwrap_or_default();
-        let deliveries = answers.into_iter().zip(&request.ranges).filter_map(|(answer, range)| {
+        let responses = self.network.call(node, request, self.compute_timeout(0) + FETCH_TRANSFER_TIME).await;
+        let responses =
+            responses.inspect_err(|error| debug!(%node, %error, "cannot fetch deliveries")).unwrap_or_default();
+        let deliveries = responses.into_iter().zip(&request.ranges).filter_map(|(response, range)| {
             let mut delivery =
-                answer.inspect_err(|error| debug!(%node, queue = %range.queue, %error, "no proof")).ok()?;
+                response.inspect_err(|error| debug!(%node, queue = %range.queue, %error, "no proof")).ok()?;
             Arc::make_mut(&mut delivery).payee = self.payee;
             ((delivery.queue(), delivery.start) == (range.queue, range.start)).then_some(delivery)
         });

@@ -17,7 +17,7 @@ use crate::watchdog::post_vote;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_DISADVANTAGE: Duration = Duration::from_millis(35);
+const MAX_EXTRA_LATENCY: Duration = Duration::from_millis(35);
 /// Slow probes among the last 16 samples that lead to a vote. A leader that stalls periodically is timely in between.
 const SLOW_PROBE_COUNT: u32 = 5;
 /// How long the next leader is spared if its slots are late too. It doubles with each change that has not helped.
@@ -68,8 +68,8 @@ async fn is_slower_than_validators(sequencer: &Sequencer, leader: NodeId) -> boo
     let timeout = PROBE_TIMEOUT + sequencer.get_round_trip();
     let leader_call = network.call(leader, &SubmitDeliveries(Vec::new()), timeout);
     let calls = validators.iter().map(|&validator| network.call(validator, &GetBaseStatus, timeout));
-    let answers = FuturesUnordered::from_iter(calls).filter(|answer| std::future::ready(answer.is_ok()));
+    let responses = FuturesUnordered::from_iter(calls).filter(|response| std::future::ready(response.is_ok()));
     let quorum = get_quorum(validators.len());
-    answers.take(quorum).count().await == quorum
-        && sequencer.runtime().timeout(MAX_DISADVANTAGE, leader_call).await.is_err()
+    responses.take(quorum).count().await == quorum
+        && sequencer.runtime().timeout(MAX_EXTRA_LATENCY, leader_call).await.is_err()
 }

@@ -107,7 +107,7 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
         let Some((_, spec)) = view.registry().find_chain(chain) else { continue };
         let batch = Batch::from_items(&items);
         let uploads = groups.entry(spec.storage_group).or_default();
-        let has_room = |(upload, byte_count): &mut (UploadBatches, usize)| {
+        let has_capacity = |(upload, byte_count): &mut (UploadBatches, usize)| {
             let min_anchors = upload.manifest.batches.iter().map(|info| info.min_anchor).chain([min_anchor]);
             upload.batches.len() < MAX_MANIFEST_BATCHES
                 && *byte_count + batch.0.len() <= MAX_UPLOAD_BYTES
@@ -115,7 +115,7 @@ fn pack_uploads(sequencer: &Sequencer, view: &BaseView, batches: Vec<CutBatch>) 
                 // Each slot that takes a batch repeats its whole certificate, and regions have several slots in a block.
                 && (!has_regions || (upload.manifest.batches[0].min_anchor == 0) == (min_anchor == 0))
         };
-        let (mut upload, byte_count) = uploads.pop_if(has_room).unwrap_or_else(|| {
+        let (mut upload, byte_count) = uploads.pop_if(has_capacity).unwrap_or_else(|| {
             let manifest = Manifest { storage_group: spec.storage_group, expiry_height, batches: Vec::new() };
             (UploadBatches { manifest, batches: Vec::new() }, 0)
         });

@@ -104,8 +104,8 @@ impl ConsumedCounts {
             self.verify_channel_proofs(consumer, &proofs).await.then_some(proofs).ok_or(())
         };
         let peers = self.node.shuffle_chain_nodes(consumer);
-        let answer = self.node.network.hedge_requests::<GetChannels, _, _, _>(peers, fetch_proofs, |_, _| false);
-        let Ok(proofs) = answer.await else {
+        let response = self.node.network.hedge_requests::<GetChannels, _, _, _>(peers, fetch_proofs, |_, _| false);
+        let Ok(proofs) = response.await else {
             self.failed_at.lock().insert(consumer, self.node.runtime.now());
             return;
         };

@@ -64,8 +64,8 @@ impl ChainPool {
         self.context.runtime.spawn(async move {
             // The first target changes with each send, because one can accept a filler and drop it.
             for index in send_count..send_count + targets.len() {
-                let answer = network.call(targets[index % targets.len()], &request, CALL_TIMEOUT).await;
-                if answer.is_ok_and(|refusals| refusals.is_empty()) {
+                let response = network.call(targets[index % targets.len()], &request, CALL_TIMEOUT).await;
+                if response.is_ok_and(|refusals| refusals.is_empty()) {
                     return;
                 }
             }

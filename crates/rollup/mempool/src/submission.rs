@@ -133,7 +133,7 @@ pub(crate) async fn run_submission(mempool: Arc<Mempool>) {
     loop {
         tokio::select! {
             biased;
-            Some(answer) = submitter.calls.next() => submitter.apply_answer(answer),
+            Some(response) = submitter.calls.next() => submitter.apply_response(response),
             Some((batcher, latency)) = submitter.probes.next() => submitter.latencies.record_latency(batcher, latency),
             () = &mut timer => {
                 submitter.check_timers();
@@ -202,7 +202,7 @@ impl Submitter {
         }
     }
 
-    fn apply_answer(&mut self, SubmissionResponse { sent_at, parts, result }: SubmissionResponse) {
+    fn apply_response(&mut self, SubmissionResponse { sent_at, parts, result }: SubmissionResponse) {
         let now = self.context.runtime.now();
         for part in parts {
             let id = part.chain.id;

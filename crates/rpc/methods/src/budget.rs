@@ -14,7 +14,7 @@ const BURST_DURATION: Duration = Duration::from_secs(1);
 /// A client that stops has a full bucket again after at most this long.
 const MAX_REFILL_DURATION: Duration = Duration::from_secs(10);
 /// Sending this much of an answer costs about as much as a cheap query.
-const ANSWER_BYTES_PER_QUERY: usize = 32 << 10;
+const RESPONSE_BYTES_PER_QUERY: usize = 32 << 10;
 const QUERIES_PER_IMMEDIATE_REFUSAL: u32 = 10;
 /// A client whose jobs take more than this fraction of a thread is heavy.
 const THREAD_SHARE_DIVISOR: u32 = 20;
@@ -84,9 +84,9 @@ impl ClientBudget {
         }
     }
 
-    pub fn record_answer(&self, byte_count: usize, now: Instant) {
-        if byte_count >= ANSWER_BYTES_PER_QUERY {
-            self.queries.force_consume(self.query_cost * (byte_count / ANSWER_BYTES_PER_QUERY) as u32, now);
+    pub fn record_response(&self, byte_count: usize, now: Instant) {
+        if byte_count >= RESPONSE_BYTES_PER_QUERY {
+            self.queries.force_consume(self.query_cost * (byte_count / RESPONSE_BYTES_PER_QUERY) as u32, now);
         }
     }
 
@@ -134,7 +134,7 @@ mod tests {
     #[test]
     fn a_large_answer_counts_as_several_queries() {
         let (budget, start) = create_budget();
-        budget.record_answer(35 * ANSWER_BYTES_PER_QUERY, start);
+        budget.record_response(35 * RESPONSE_BYTES_PER_QUERY, start);
         assert_eq!([start, start + BURST_DURATION].map(|now| count_decisions(&budget, now)[0]), [0, 5]);
     }
 

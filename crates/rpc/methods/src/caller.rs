@@ -51,7 +51,7 @@ pub struct Caller {
     /// One of the concurrent calls of a WebSocket connection.
     call_permit: Mutex<Option<OwnedSemaphorePermit>>,
     /// The estimated size of the answer that is being built.
-    answer: Mutex<Reservation>,
+    response: Mutex<Reservation>,
     sent_signals: Mutex<Vec<oneshot::Sender<()>>>,
 }
 
@@ -62,7 +62,7 @@ impl Caller {
         websocket: Option<Arc<WebSocketState>>,
         call_permit: Option<OwnedSemaphorePermit>,
     ) -> Arc<Self> {
-        let (answer, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
+        let (response, call_permit) = (Mutex::new(memory.create_reservation()), Mutex::new(call_permit));
         Arc::new(Self {
             received_at: Instant::now(),
             memory,
@@ -71,7 +71,7 @@ impl Caller {
             has_sent_batch: false.into(),
             has_head_query: false.into(),
             call_permit,
-            answer,
+            response,
             sent_signals: Mutex::default(),
         })
     }
@@ -109,30 +109,30 @@ impl Caller {
         self.call_permit.lock().take();
     }
 
-    /// Reserves `byte_count` bytes for an answer before it is built, until [`Self::release_answer`].
-    pub fn reserve_answer(&self, byte_count: usize) -> Result<()> {
-        self.answer.lock().add_bytes(byte_count)
+    /// Reserves `byte_count` bytes for an answer before it is built, until [`Self::release_response`].
+    pub fn reserve_response(&self, byte_count: usize) -> Result<()> {
+        self.response.lock().add_bytes(byte_count)
     }
 
     /// Returns the signal of the answer that is being built.
-    pub fn watch_answer(&self) -> SentSignal {
+    pub fn watch_response(&self) -> SentSignal {
         let (sender, receiver) = oneshot::channel();
         self.sent_signals.lock().push(sender);
         receiver.shared()
     }
 
-    /// Fails the last result of [`Self::watch_answer`], because an error replaces the response of its call.
+    /// Fails the last result of [`Self::watch_response`], because an error replaces the response of its call.
     pub fn fail_last_signal(&self) {
         self.sent_signals.lock().pop();
     }
 
     /// Counts the finished answer of `byte_count` bytes as unsent, and returns the senders of its signals.
-    pub fn queue_answer(&self, byte_count: usize) -> Vec<oneshot::Sender<()>> {
+    pub fn queue_response(&self, byte_count: usize) -> Vec<oneshot::Sender<()>> {
         self.memory.add_unsent_bytes(byte_count);
         std::mem::take(&mut self.sent_signals.lock())
     }
 
-    pub fn release_answer(&self) {
-        self.answer.lock().clear();
+    pub fn release_response(&self) {
+        self.response.lock().clear();
     }
 }

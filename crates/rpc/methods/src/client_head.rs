@@ -21,9 +21,9 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(60);
 pub(crate) const MAX_CONFIRMATIONS: u64 = 64;
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_secs(900);
 
-/// Returns whether a receipt of `block_number` that was answered at `answered_at` gets an empty block after `number`.
-pub(crate) fn needs_confirmation(block_number: u64, answered_at: Instant, number: u64) -> bool {
-    number + 1 < block_number + MAX_CONFIRMATIONS && answered_at.elapsed() < CONFIRMATION_TIMEOUT
+/// Returns whether a receipt of `block_number` that was answered at `responded_at` gets an empty block after `number`.
+pub(crate) fn needs_confirmation(block_number: u64, responded_at: Instant, number: u64) -> bool {
+    number + 1 < block_number + MAX_CONFIRMATIONS && responded_at.elapsed() < CONFIRMATION_TIMEOUT
 }
 
 #[derive(Clone, Copy)]
@@ -90,7 +90,7 @@ impl ClientHead {
         self.0
             .lock()
             .receipt
-            .is_some_and(|(block_number, answered_at)| needs_confirmation(block_number, answered_at, number))
+            .is_some_and(|(block_number, responded_at)| needs_confirmation(block_number, responded_at, number))
     }
 
     /// Returns, once, whether the client may be waiting for the header that confirms a recent receipt.

@@ -10,7 +10,7 @@ use quick_cache::sync::Cache;
 
 use crate::error::Result;
 use crate::interlane::describe_message;
-use crate::recent_index::{Findings, ReceiptSummary};
+use crate::recent_index::{LookupResult, ReceiptSummary};
 use crate::view::View;
 
 const SEARCH_CACHE_BYTES: u64 = 64 << 20;
@@ -20,7 +20,7 @@ const SEARCH_CACHE_ITEMS: usize = 200_000;
 /// backfill adds blocks.
 #[derive(Clone)]
 struct Search {
-    findings: Findings,
+    lookup_result: LookupResult,
     backfill_version: u64,
     last_number: u64,
 }
@@ -30,7 +30,7 @@ struct SearchWeighter;
 
 impl Weighter<(ChainId, Hash), Search> for SearchWeighter {
     fn weight(&self, _: &(ChainId, Hash), search: &Search) -> u64 {
-        (size_of::<(ChainId, Hash, Search)>() + search.findings.count_bytes()) as u64
+        (size_of::<(ChainId, Hash, Search)>() + search.lookup_result.count_bytes()) as u64
     }
 }
 
@@ -45,7 +45,7 @@ impl Default for SearchCache {
 
 impl View {
     /// Returns the recent index's findings, which can be newer than this view, and the first block that they cover.
-    pub fn find_recent(&self, hash: Hash) -> (Findings, u64) {
+    pub fn find_recent(&self, hash: Hash) -> (LookupResult, u64) {
         let (index, next_number) = (&self.indexes.recent, self.number() + 1);
         let found = index.read().find(hash, self.number());
         let update_and_find = || {
@@ -59,22 +59,22 @@ impl View {
             }
             index.find(hash, self.number())
         };
-        found.or_else(update_and_find).unwrap_or((Findings::default(), next_number))
+        found.or_else(update_and_find).unwrap_or((LookupResult::default(), next_number))
     }
 
     /// Adds the findings of older blocks to `recent`, the result of [`Self::find_recent`].
-    pub fn complete_findings(&self, hash: Hash, (recent, first_number): (Findings, u64)) -> Result<Findings> {
+    pub fn complete_lookup(&self, hash: Hash, (recent, first_number): (LookupResult, u64)) -> Result<LookupResult> {
         if recent.is_complete() {
             return Ok(recent);
         }
         let (SearchCache(cache), key) = (&self.node.searches, (self.chain_id(), hash));
         let backfill_version = self.history.get_backfill_version();
         let is_current = |search: &Search| {
-            search.findings.receipt.is_some()
+            search.lookup_result.receipt.is_some()
                 || (Some(search.backfill_version) == backfill_version && search.last_number + 1 >= first_number)
         };
         if let Some(search) = cache.get(&key).filter(is_current) {
-            return Ok(recent.merge(search.findings));
+            return Ok(recent.merge(search.lookup_result));
         }
         self.check_blocking()?;
         // The index can have started after this view's block.
@@ -82,17 +82,18 @@ impl View {
         let find_in_block = |block: &ChainBlock| {
             let index = block.receipts.iter().position(|receipt| receipt.hash == hash);
             let receipt = index.map(|index| ReceiptSummary::new(block, index));
-            Findings { receipt, message: describe_message(block, hash).map(Arc::new) }
+            LookupResult { receipt, message: describe_message(block, hash).map(Arc::new) }
         };
         let blocks = self.history.find_blocks_by_hash(hash, last_number)?;
-        let findings = blocks.iter().map(|block| find_in_block(block)).fold(Findings::default(), Findings::merge);
+        let lookup_result =
+            blocks.iter().map(|block| find_in_block(block)).fold(LookupResult::default(), LookupResult::merge);
         if let Some(backfill_version) = backfill_version {
-            cache.insert(key, Search { findings: findings.clone(), backfill_version, last_number });
+            cache.insert(key, Search { lookup_result: lookup_result.clone(), backfill_version, last_number });
         }
-        Ok(recent.merge(findings))
+        Ok(recent.merge(lookup_result))
     }
 
-    pub fn find_all(&self, hash: Hash) -> Result<Findings> {
-        self.complete_findings(hash, self.find_recent(hash))
+    pub fn find_all(&self, hash: Hash) -> Result<LookupResult> {
+        self.complete_lookup(hash, self.find_recent(hash))
     }
 }

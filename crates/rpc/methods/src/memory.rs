@@ -238,10 +238,10 @@ pub(crate) mod tests {
     #[tokio::test]
     async fn unsent_answers_pause_subscriptions_until_they_are_written() {
         let memory = create_memory(LIMIT_BYTES);
-        let mut answer = memory.create_reservation();
-        answer.add_bytes(LIMIT_BYTES).unwrap();
-        answer.hold_until_sent();
-        drop(answer);
+        let mut response = memory.create_reservation();
+        response.add_bytes(LIMIT_BYTES).unwrap();
+        response.hold_until_sent();
+        drop(response);
         let mut wait = Box::pin(memory.wait_for_capacity(1));
         assert!(wait.as_mut().now_or_never().is_none());
         memory.release_sent_bytes(2 * LIMIT_BYTES);

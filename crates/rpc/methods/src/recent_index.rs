@@ -57,12 +57,12 @@ impl ReceiptSummary {
 
 /// What some blocks of one chain hold under one hash.
 #[derive(Clone, Debug, Default, PartialEq)]
-pub struct Findings {
+pub struct LookupResult {
     pub receipt: Option<ReceiptSummary>,
     pub message: Option<Arc<MessageStatus>>,
 }
 
-impl Findings {
+impl LookupResult {
     /// Returns whether no earlier block can add anything. Only a message's return has an earlier step on its chain.
     pub fn is_complete(&self) -> bool {
         self.receipt.is_some() || self.message.as_ref().is_some_and(|message| message.queued.is_some())
@@ -211,21 +211,21 @@ impl RecentIndex {
     }
 
     /// Returns the findings for `hash` and the first block that they cover, if they reach block `last_number`.
-    pub fn find(&self, hash: Hash, last_number: u64) -> Option<(Findings, u64)> {
+    pub fn find(&self, hash: Hash, last_number: u64) -> Option<(LookupResult, u64)> {
         let first_number = self.generations.back().filter(|_| last_number < self.next_number)?.first_number;
         self.record_use();
-        let mut findings = Findings::default();
+        let mut lookup_result = LookupResult::default();
         for Generation { receipts, messages, .. } in &self.generations {
-            findings = findings
-                .merge(Findings { receipt: receipts.get(&hash).cloned(), message: messages.get(&hash).cloned() });
-            if findings.is_complete() {
-                return Some((findings, first_number));
+            lookup_result = lookup_result
+                .merge(LookupResult { receipt: receipts.get(&hash).cloned(), message: messages.get(&hash).cloned() });
+            if lookup_result.is_complete() {
+                return Some((lookup_result, first_number));
             }
         }
         // A message's receipt would be incomplete without its status.
         let older_receipt = self.older.iter().find_map(|generation| generation.receipts.get(&hash));
-        findings.receipt = older_receipt.filter(|receipt| receipt.sender_and_nonce.is_some()).cloned();
-        Some((findings, first_number))
+        lookup_result.receipt = older_receipt.filter(|receipt| receipt.sender_and_nonce.is_some()).cloned();
+        Some((lookup_result, first_number))
     }
 
     /// Returns the generations that are no longer needed.
@@ -291,8 +291,8 @@ mod tests {
     }
 
     fn describe_lookup(index: &RecentIndex, last_number: u64) -> Option<(Option<Status>, bool, u64)> {
-        let (findings, first_number) = index.find(ID, last_number)?;
-        Some((findings.message.as_ref().map(|message| message.status), findings.is_complete(), first_number))
+        let (lookup_result, first_number) = index.find(ID, last_number)?;
+        Some((lookup_result.message.as_ref().map(|message| message.status), lookup_result.is_complete(), first_number))
     }
 
     #[test]
@@ -316,7 +316,7 @@ mod tests {
 
         // A snapshot skips blocks 7 and 8.
         index.add_block(&create_block(9, true), now);
-        assert_eq!(index.find(Hash::with_last_byte(6), 9), Some((Findings::default(), 9)));
+        assert_eq!(index.find(Hash::with_last_byte(6), 9), Some((LookupResult::default(), 9)));
         index.take_expired(now);
         index.take_expired(now + 2 * IDLE_TIMEOUT);
         assert_eq!(index.get_next_number(), None);
@@ -346,9 +346,9 @@ mod tests {
 
         fill_generations(&mut index, GENERATION_COUNT);
         let receipt = Some(ReceiptSummary::new(&block, 1));
-        assert_eq!(index.find(hash, 1), Some((Findings { receipt, message: None }, 2)));
-        assert_eq!(index.find(message_id, 1), Some((Findings::default(), 2)));
+        assert_eq!(index.find(hash, 1), Some((LookupResult { receipt, message: None }, 2)));
+        assert_eq!(index.find(message_id, 1), Some((LookupResult::default(), 2)));
         fill_generations(&mut index, MAX_OLDER_RECEIPT_BYTES / GENERATION_BYTES);
-        assert_eq!(index.find(hash, 1).unwrap().0, Findings::default());
+        assert_eq!(index.find(hash, 1).unwrap().0, LookupResult::default());
     }
 }

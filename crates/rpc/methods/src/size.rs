@@ -42,16 +42,16 @@ pub(crate) fn estimate_block_bytes(block: &ChainBlock) -> usize {
 }
 
 /// `remedy` says how to get the same data in parts.
-pub(crate) fn describe_oversized_answer(config: &Config, subject: &str, remedy: &str) -> RpcError {
+pub(crate) fn describe_oversized_response(config: &Config, subject: &str, remedy: &str) -> RpcError {
     let message = format!("{subject} exceed max_response_bytes = {}; {remedy}", config.max_response_bytes);
     ErrorObjectOwned::owned(OVERSIZED_RESPONSE_CODE, message, None::<()>).into()
 }
 
 /// Reserves the memory of an answer that lists the `byte_count` bytes of a block's transactions or receipts.
-pub(crate) fn reserve_block_answer(config: &Config, caller: &Caller, byte_count: usize) -> Result<()> {
+pub(crate) fn reserve_block_response(config: &Config, caller: &Caller, byte_count: usize) -> Result<()> {
     if byte_count > config.max_response_bytes as usize {
         let remedy = "list the block's transaction hashes, or use their indexes, and ask for each by itself";
-        return Err(describe_oversized_answer(config, "the block's transactions or receipts", remedy));
+        return Err(describe_oversized_response(config, "the block's transactions or receipts", remedy));
     }
-    caller.reserve_answer(byte_count)
+    caller.reserve_response(byte_count)
 }

@@ -154,7 +154,7 @@ impl View {
             return Ok(None);
         }
         let recent = self.find_recent(hash);
-        Ok(self.complete_findings(hash, recent)?.receipt.filter(|summary| summary.block_number <= self.number()))
+        Ok(self.complete_lookup(hash, recent)?.receipt.filter(|summary| summary.block_number <= self.number()))
     }
 
     /// Returns the block and index of the finalized receipt with `hash`.

@@ -78,7 +78,7 @@ fn build_group(queries: Vec<StatusQuery>, build: impl Fn(StatusQuery) -> Respons
 }
 
 impl Session {
-    pub(crate) async fn answer_batch(&self, requests: Vec<Request<'_>>) -> EncodedResponse {
+    pub(crate) async fn handle_batch(&self, requests: Vec<Request<'_>>) -> EncodedResponse {
         let budget = ResponseBudget::new(self);
         // Only here, where nothing has been admitted, can the whole batch be refused.
         if let Err(error) = budget.reserve_entries(&requests) {
@@ -104,9 +104,9 @@ impl Session {
             calls.into_iter().partition(|(_, call)| call.method == SYNC_SEND_METHOD);
         let budget_reference = &budget;
         let receipts = join_all(sync_sends.iter().map(|(index, call)| async move {
-            (*index, self.answer_call(call, self.check_rate(call), budget_reference).await.into())
+            (*index, self.handle_call(call, self.check_rate(call), budget_reference).await.into())
         }));
-        let (receipts, answers) = join(receipts, self.answer_queries(queries, &budget)).await;
+        let (receipts, answers) = join(receipts, self.handle_queries(queries, &budget)).await;
         responses.extend(receipts.into_iter().chain(answers));
         responses.sort_by_key(|(index, _)| *index);
         budget.finish_batch(responses.iter().map(|(index, response)| (ids[*index], &**response)).collect())
@@ -132,7 +132,7 @@ impl Session {
         indexes.into_iter().zip(results.into_iter().map(share_response)).collect()
     }
 
-    async fn answer_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &ResponseBudget<'_>) -> Vec<IndexedResponse> {
+    async fn handle_queries(&self, calls: Vec<(usize, Call<'_>)>, budget: &ResponseBudget<'_>) -> Vec<IndexedResponse> {
         let queries = Vec::from_iter(calls.into_iter().map(|(index, call)| {
             let decision = self.check_rate(&call);
             let status_query = StatusQuery::parse(&call).filter(|_| decision == Decision::Respond);
@@ -151,20 +151,20 @@ impl Session {
             } else if query.status_query.is_some() {
                 let group = queries[responses.len()..].iter().take(MAX_GROUPED_QUERIES);
                 let group = group.map_while(|query| query.status_query).collect();
-                for response in self.answer_status_queries(group).await {
+                for response in self.handle_status_queries(group).await {
                     let response = budget.add_response(&response).map_or_else(Response::from_error, |()| response);
                     record_errors(response.error_code, 1);
                     responses.push(response);
                 }
             } else {
-                responses.push(self.answer_call(&query.call, query.decision, budget).await);
+                responses.push(self.handle_call(&query.call, query.decision, budget).await);
             }
         }
         queries.iter().map(|query| query.index).zip(responses.into_iter().map(Arc::new)).collect()
     }
 
     /// Returns the responses to at least the first of `queries`.
-    async fn answer_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<Response> {
+    async fn handle_status_queries(&self, queries: Vec<StatusQuery>) -> Vec<Response> {
         let (start, query_count) = (Instant::now(), queries.len());
         let job = move |view: &View| Ok(build_group(queries, |query| query.build_response(view)));
         let result = self.chain.query(job).await;

@@ -230,8 +230,8 @@ mod tests {
     #[tokio::test]
     async fn hyper_sends_an_answer_without_a_copy() {
         let (connection, mut peer) = create_connection(Duration::from_secs(600), Duration::from_secs(600));
-        let answer = hyper::body::Bytes::from(vec![0; 1 << 20]);
-        let body = Mutex::new(Some(http_body_util::Full::new(answer.clone())));
+        let response = hyper::body::Bytes::from(vec![0; 1 << 20]);
+        let body = Mutex::new(Some(http_body_util::Full::new(response.clone())));
         let service = hyper::service::service_fn(move |_| {
             std::future::ready(io::Result::Ok(hyper::Response::new(body.lock().take().unwrap())))
         });
@@ -239,7 +239,7 @@ mod tests {
         tokio::spawn(builder.serve_connection(hyper_util::rt::TokioIo::new(connection), service));
         peer.write_all(b"GET / HTTP/1.1\r\n\r\n").await.unwrap();
         peer.read_exact(&mut [0; 256]).await.unwrap();
-        assert!(!answer.is_unique(), "hyper has copied the answer into its own buffer");
+        assert!(!response.is_unique(), "hyper has copied the answer into its own buffer");
     }
 
     /// Returns a connection with a blocked write and one unread byte, and its peer.

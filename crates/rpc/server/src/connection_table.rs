@@ -93,12 +93,12 @@ impl Entries {
     }
 
     /// Returns the newest connection of the client with the most, if that keeps at least as many as `usage` then has.
-    fn find_surplus_victim(&mut self, quota: &Quota, usage: &Usage, spared_count: usize) -> Option<EntryId> {
+    fn find_surplus_victim(&mut self, quota: &Quota, usage: &Usage, exempt_count: usize) -> Option<EntryId> {
         let is_current = |&mut (older_count, id): &mut (usize, EntryId)| {
             self.by_id.get(&id).is_some_and(|entry| quota.count_held(&entry.usage) > older_count)
         };
         while self.surplus_candidates.pop_if(|candidate| !is_current(candidate)).is_some() {}
-        let &(older_count, id) = self.surplus_candidates.last().filter(|candidate| candidate.0 >= spared_count)?;
+        let &(older_count, id) = self.surplus_candidates.last().filter(|candidate| candidate.0 >= exempt_count)?;
         (quota.is_within_share(usage, 1) && older_count > quota.count_held(usage)).then_some(id)
     }
 }
@@ -134,7 +134,7 @@ impl ConnectionTable {
 
     /// Counts the connection with `memory` for that memory's client.
     pub fn acquire_permit(self: &Arc<Self>, memory: &Arc<ConnectionMemory>, now: Instant) -> Result<ConnectionPermit> {
-        self.acquire_permit_sparing(memory, 0, now)
+        self.acquire_permit_with_exemptions(memory, 0, now)
     }
 
     /// Like [`Self::acquire_permit`], but evicts an active connection only from a client that has a large share. Returns
@@ -144,7 +144,7 @@ impl ConnectionTable {
         memory: &Arc<ConnectionMemory>,
         now: Instant,
     ) -> Option<Result<ConnectionPermit>> {
-        let result = self.acquire_permit_sparing(memory, self.large_share, now);
+        let result = self.acquire_permit_with_exemptions(memory, self.large_share, now);
         let has_large_client = || {
             let entries = self.entries.lock();
             let largest = entries.surplus_candidates.last().map_or(0, |&(older_count, _)| older_count);
@@ -153,11 +153,11 @@ impl ConnectionTable {
         (result.is_ok() || has_large_client()).then_some(result)
     }
 
-    /// Evicts none of the oldest `spared_count` connections of a client, unless it is idle.
-    fn acquire_permit_sparing(
+    /// Evicts none of the oldest `exempt_count` connections of a client, unless it is idle.
+    fn acquire_permit_with_exemptions(
         self: &Arc<Self>,
         memory: &Arc<ConnectionMemory>,
-        spared_count: usize,
+        exempt_count: usize,
         now: Instant,
     ) -> Result<ConnectionPermit> {
         let (usage, eviction) = (memory.get_client_usage(), CancellationToken::new());
@@ -165,7 +165,7 @@ impl ConnectionTable {
         let permit = self
             .quota
             .acquire_permit(&usage)
-            .or_else(|error| self.take_permit(entries, &usage, spared_count, now).ok_or(error))?;
+            .or_else(|error| self.take_permit(entries, &usage, exempt_count, now).ok_or(error))?;
         entries.last_id += 1;
         let id = entries.last_id;
         entries
@@ -189,7 +189,7 @@ impl ConnectionTable {
         &self,
         entries: &mut Entries,
         usage: &Arc<Usage>,
-        spared_count: usize,
+        exempt_count: usize,
         now: Instant,
     ) -> Option<Permit> {
         if entries.closing_count >= MAX_CLOSING_CONNECTIONS {
@@ -204,7 +204,7 @@ impl ConnectionTable {
         }
         self.lacks_idle.store(victim.is_none(), Ordering::Relaxed);
         let reason = if victim.is_some() { "idle" } else { "share" };
-        let id = victim.or_else(|| entries.find_surplus_victim(&self.quota, usage, spared_count))?;
+        let id = victim.or_else(|| entries.find_surplus_victim(&self.quota, usage, exempt_count))?;
         entries.by_id.remove(&id)?.eviction.cancel();
         entries.closing_count += 1;
         metrics::counter!("interlane_rpc_evicted_connections_total", "reason" => reason).increment(1);

@@ -71,7 +71,7 @@ pub(crate) async fn discard_body(body: &mut Incoming, max_bytes: usize) {
     }
 }
 
-pub(crate) async fn answer_request(session: Session, request: HttpRequest) -> HttpResponse {
+pub(crate) async fn handle_request(session: Session, request: HttpRequest) -> HttpResponse {
     if request.method() != Method::POST {
         return describe_invalid_request(StatusCode::METHOD_NOT_ALLOWED, "the HTTP method must be POST");
     } else if !request.headers().get(CONTENT_TYPE).is_some_and(|value| is_json_type(value.as_bytes())) {
@@ -83,7 +83,7 @@ pub(crate) async fn answer_request(session: Session, request: HttpRequest) -> Ht
     let body = read_body(&mut incoming, config.max_request_bytes, &mut reservation);
     let body = tokio::time::timeout(Duration::from_millis(timeout_ms.get()), body).await;
     match body {
-        Ok(Ok(body)) => create_json_response(StatusCode::OK, session.answer_http_message(&body).await),
+        Ok(Ok(body)) => create_json_response(StatusCode::OK, session.handle_http_message(&body).await),
         Ok(Err(refusal)) => {
             let max_bytes = MAX_DISCARDED_BYTES.max(config.max_request_bytes as usize);
             let discard = async move { discard_body(&mut incoming, max_bytes).await };

@@ -286,12 +286,12 @@ impl Server {
         request: HttpRequest,
     ) -> BoxFuture<'a, Result<HttpResponse, Infallible>> {
         if request.method() == Method::POST && !request.headers().contains_key(ORIGIN) {
-            return Box::pin(self.answer_request(route, request));
+            return Box::pin(self.handle_request(route, request));
         }
-        Box::pin(self.cors.layer(service_fn(move |request| self.answer_request(route, request))).oneshot(request))
+        Box::pin(self.cors.layer(service_fn(move |request| self.handle_request(route, request))).oneshot(request))
     }
 
-    async fn answer_request(&self, route: &Route, request: HttpRequest) -> Result<HttpResponse, Infallible> {
+    async fn handle_request(&self, route: &Route, request: HttpRequest) -> Result<HttpResponse, Infallible> {
         let (_call, values) = (OpenCall::start(), request.headers().get_all(FORWARDED_HEADER));
         let peer = match self.identify_peer(route, values.iter().map(HeaderValue::as_bytes)) {
             Ok(peer) => peer,

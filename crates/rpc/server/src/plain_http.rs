@@ -177,9 +177,9 @@ impl Server {
             };
             let Some(session) = self.open_plain_session(route, &request) else { return Ok(Some(buffer)) };
             let mut later_bytes = buffer[request.length..].to_vec();
-            let answer =
-                self.answer_plain_request(route, session, &request, connection, &mut later_bytes, &mut reservation);
-            if !Box::pin(answer).await? {
+            let response =
+                self.handle_plain_request(route, session, &request, connection, &mut later_bytes, &mut reservation);
+            if !Box::pin(response).await? {
                 return connection.shutdown().await.map(|()| None);
             }
             (buffer, read_count) = (later_bytes, 0);
@@ -200,7 +200,7 @@ impl Server {
     }
 
     /// Returns whether the connection stays open. Bytes that arrive meanwhile go to the empty `later_bytes`.
-    async fn answer_plain_request(
+    async fn handle_plain_request(
         &self,
         route: &Route,
         session: Session,
@@ -213,11 +213,11 @@ impl Server {
         let text = match request.body {
             // A closed connection ends the call, which releases its permits.
             Some(body) => {
-                let mut answer = std::pin::pin!(session.answer_http_message(body));
+                let mut response = std::pin::pin!(session.handle_http_message(body));
                 loop {
                     tokio::select! {
                         biased;
-                        text = &mut answer => break text,
+                        text = &mut response => break text,
                         result = read_more(connection, later_bytes), if later_bytes.is_empty() => result?,
                     }
                 }

@@ -71,7 +71,7 @@ impl<'a> ResponseBudget<'a> {
         if byte_count <= SMALL_RESPONSE_BYTES {
             return Ok(());
         }
-        self.session.peer.client.budget.record_answer(byte_count, Instant::now());
+        self.session.peer.client.budget.record_response(byte_count, Instant::now());
         let state = &mut *self.state.lock();
         let result = if byte_count > state.remaining_bytes {
             Err(reject_too_big_batch_response(self.session.chain.config().max_response_bytes as usize))
@@ -129,7 +129,7 @@ impl<'a> ResponseBudget<'a> {
     }
 
     fn finish_text(self, text: String) -> EncodedResponse {
-        let sent_signals = Caller::get_current().queue_answer(text.len());
+        let sent_signals = Caller::get_current().queue_response(text.len());
         EncodedResponse { text, sent_signals, subscriptions: self.state.into_inner().subscriptions }
     }
 }

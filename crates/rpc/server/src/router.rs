@@ -38,7 +38,7 @@ impl Router {
             Err(error) => return Box::pin(refuse_request(request, StatusCode::NOT_FOUND, error.0, ())).await,
         };
         if !is_upgrade_request(&request) {
-            http::answer_request(session, request).await
+            http::handle_request(session, request).await
         } else if self.has_allowed_origin(&request) {
             websocket::upgrade_connection(session, request, threads)
         } else {

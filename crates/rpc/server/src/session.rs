@@ -98,35 +98,35 @@ impl Session {
     }
 
     /// Returns the answer to the message `bytes`, unless it has only notifications.
-    pub async fn answer_message(
+    pub async fn handle_message(
         &self,
         bytes: &[u8],
         call_permit: Option<OwnedSemaphorePermit>,
     ) -> Option<EncodedResponse> {
         let caller =
             Caller::new(self.peer.memory.clone(), self.peer.client.clone(), self.websocket.clone(), call_permit);
-        let answer = std::pin::pin!(async {
+        let response = std::pin::pin!(async {
             self.chain.node().transaction_log.wait_for_restored_pool(self.chain.id()).await;
             match parse_message(bytes, self.chain.config().max_batch_entries as usize) {
-                Message::Single(request) => Some(self.answer_request(request?).await),
+                Message::Single(request) => Some(self.handle_request(request?).await),
                 Message::Batch(requests) if requests.is_empty() => None,
-                Message::Batch(requests) => Some(Box::pin(self.answer_batch(requests)).await),
+                Message::Batch(requests) => Some(Box::pin(self.handle_batch(requests)).await),
             }
         });
-        let answer = caller.clone().run_call(answer).await;
+        let response = caller.clone().run_call(response).await;
         // A subscription keeps its caller.
         caller.release_call_permit();
-        answer
+        response
     }
 
     /// Returns the body of the response to the HTTP request with `body`.
-    pub async fn answer_http_message(&self, body: &[u8]) -> String {
-        let Some(answer) = self.answer_message(body, None).await else { return String::new() };
-        self.peer.memory.signal_when_sent(answer.sent_signals);
-        answer.text
+    pub async fn handle_http_message(&self, body: &[u8]) -> String {
+        let Some(response) = self.handle_message(body, None).await else { return String::new() };
+        self.peer.memory.signal_when_sent(response.sent_signals);
+        response.text
     }
 
-    async fn answer_request(&self, request: Request<'_>) -> EncodedResponse {
+    async fn handle_request(&self, request: Request<'_>) -> EncodedResponse {
         let (id, budget) = (request.id(), ResponseBudget::new(self));
         let response = match request {
             Request::Invalid { error, .. } => Response::from_error(error),
@@ -135,7 +135,7 @@ impl Session {
                 if decision == Decision::RefuseAfterDelay {
                     Box::pin(tokio::time::sleep(REFUSAL_DELAY)).await;
                 }
-                self.answer_call(&call, decision, &budget).await
+                self.handle_call(&call, decision, &budget).await
             }
         };
         budget.finish_response(id, &response)
@@ -159,7 +159,7 @@ impl Session {
         }
     }
 
-    pub(crate) async fn answer_call(
+    pub(crate) async fn handle_call(
         &self,
         call: &Call<'_>,
         decision: Decision,
@@ -174,7 +174,7 @@ impl Session {
             };
             let label = method.map_or("unknown", |(name, _)| name);
             metrics::histogram!("interlane_rpc_request_seconds", "method" => label).record(start.elapsed());
-            Caller::get_current().release_answer();
+            Caller::get_current().release_response();
             budget.accept_response(call, response)
         } else {
             let limit = self.chain.config().max_queries_per_second;

@@ -120,11 +120,11 @@ async fn read_messages(
                     reservations.try_recv().map_err(std::io::Error::other)?.map_err(std::io::Error::other)?;
                 let is_large = message.len() >= MIN_LARGE_MESSAGE_BYTES;
                 // One connection can carry more calls than its thread could answer.
-                let answer = answer_message(session.clone(), message, reservation, call_permit, outgoing.clone());
+                let response = handle_message(session.clone(), message, reservation, call_permit, outgoing.clone());
                 if is_large {
-                    batch_executor.spawn(answer);
+                    batch_executor.spawn(response);
                 } else {
-                    session.chain.node().runtime.spawn(answer);
+                    session.chain.node().runtime.spawn(response);
                 }
             }
             Ok(Incoming::Pong(_)) => {}
@@ -144,23 +144,23 @@ async fn read_messages(
 }
 
 /// Ends early, and so releases everything, if the connection closes.
-async fn answer_message(
+async fn handle_message(
     session: Arc<Session>,
     message: Vec<u8>,
     reservation: Reservation,
     call_permit: OwnedSemaphorePermit,
     outgoing: Outgoing,
 ) {
-    let answer = tokio::select! {
+    let response = tokio::select! {
         biased;
-        answer = session.answer_message(&message, Some(call_permit)) => answer,
+        response = session.handle_message(&message, Some(call_permit)) => response,
         () = outgoing.closed() => None,
     };
     drop((message, reservation));
-    if let Some(answer) = answer
-        && outgoing.send((answer.text, answer.sent_signals)).await.is_ok()
+    if let Some(response) = response
+        && outgoing.send((response.text, response.sent_signals)).await.is_ok()
     {
-        for notifications in answer.subscriptions {
+        for notifications in response.subscriptions {
             tokio::spawn(forward_notifications(notifications, outgoing.clone()));
         }
     }

@@ -4,7 +4,7 @@ use interlane_client::Client;
 use interlane_primitives::{Registry, RulesVersion};
 use interlane_rpc_types::{Encoded, RegistryProof, Role};
 
-use super::{RECIPIENT, Release, call_method, check_answers, transfer_from_zero_address};
+use super::{RECIPIENT, Release, call_method, check_responses, transfer_from_zero_address};
 use crate::{load::Load, program::wait_until};
 
 const RAISED_LIMITS: &str = "--max-anchor-lag 100 --proof-window 700 --leader-timeout 30 --certificate-lifetime 1500 \
@@ -55,10 +55,10 @@ async fn activate_under_load(archive_name: &str, options: &str) {
     let mut release = Release::unpack(archive_name).await;
     let is_version_1 = release.network.genesis.registry.rules.get_current_version() == RulesVersion::V1;
     // A wallet's list of messages grows, but blocks, receipts and logs never change.
-    release.recording.history_answers.retain(|answer| answer.method.starts_with("eth_"));
+    release.recording.history_responses.retain(|response| response.method.starts_with("eth_"));
     let (network, recording) = (&release.network, &release.recording);
     let nodes = release.start_nodes(|_| true);
-    check_answers(&recording.history_answers).await;
+    check_responses(&recording.history_responses).await;
     let client = Client::new(network.clone()).unwrap();
     for &(id, expected) in &recording.unresolved_messages {
         assert_eq!(client.wait_for_outcome(network.rollups[0].chain_id, id).await.unwrap().status, expected);
@@ -78,8 +78,8 @@ async fn activate_under_load(archive_name: &str, options: &str) {
     assert_eq!(registry.rules.get_target_limits().unwrap().certificate_lifetime, 1500);
     load.wait_for_progress().await;
     wait_until(async || {
-        let answer = call_method(&network.base.rpc_urls[0], "interlane_getRegistryProof", &[]).await;
-        let Encoded(RegistryProof { finality, .. }) = serde_json::from_value(answer).unwrap();
+        let response = call_method(&network.base.rpc_urls[0], "interlane_getRegistryProof", &[]).await;
+        let Encoded(RegistryProof { finality, .. }) = serde_json::from_value(response).unwrap();
         let rules = finality.headers[0].rules.clone();
         if rules.version >= RulesVersion::V2 && !rules.has_open_escrow { Ok(()) } else { Err(rules) }
     })
@@ -88,7 +88,7 @@ async fn activate_under_load(archive_name: &str, options: &str) {
     assert!(!transfer_from_zero_address(&network.rollups[0]).await);
     assert!(!release.add_rollup(8).await);
     load.finish().await;
-    check_answers(&recording.history_answers).await;
+    check_responses(&recording.history_responses).await;
 
     // The nodes that keep their data restart from states under the new rules. The others replay across the activation.
     drop(nodes);
@@ -97,6 +97,6 @@ async fn activate_under_load(archive_name: &str, options: &str) {
         std::fs::remove_dir_all(release.workspace.get_path(&format!("devnet/data/{}", node.name))).unwrap();
     }
     let _nodes = release.start_nodes(|_| true);
-    check_answers(&recording.history_answers).await;
+    check_responses(&recording.history_responses).await;
     release.check_progress().await;
 }

@@ -49,8 +49,8 @@ struct RecordedResponse {
 #[derive(Default, Serialize, Deserialize)]
 struct Recording {
     /// Answers that need only the newest state.
-    state_answers: Vec<RecordedResponse>,
-    history_answers: Vec<RecordedResponse>,
+    state_responses: Vec<RecordedResponse>,
+    history_responses: Vec<RecordedResponse>,
     /// Unrelayed messages of the first rollup, each with the outcome that it must reach.
     unresolved_messages: Vec<(MessageId, Status)>,
 }
@@ -170,8 +170,8 @@ async fn call_ledger_method(url: &str, method: &str, parameters: &[Value], expec
     }
 }
 
-async fn check_answers(answers: &[RecordedResponse]) {
-    for RecordedResponse { url, method, parameters, result } in answers {
+async fn check_responses(responses: &[RecordedResponse]) {
+    for RecordedResponse { url, method, parameters, result } in responses {
         let expected = &mut apply_api_changes(result.clone());
         let actual = if url.ends_with(LEDGER_PATH) {
             call_ledger_method(url, method, parameters, expected).await
@@ -250,8 +250,8 @@ async fn check_opening(archive_name: &str) {
     let _nodes = release.start_nodes(|node| node.role != Role::Relayer && node.name != "base-3");
     call_method(&release.network.base.rpc_urls[0], "eth_blockNumber", &[]).await;
     let _validator = release.start_nodes(|node| node.name == "base-3");
-    check_answers(&release.recording.state_answers).await;
-    check_answers(&release.recording.history_answers).await;
+    check_responses(&release.recording.state_responses).await;
+    check_responses(&release.recording.history_responses).await;
     let _relayers = release.start_nodes(|node| node.role == Role::Relayer);
     let (client, source) = (Client::new(release.network.clone()).unwrap(), release.network.rollups[0].chain_id);
     for &(id, expected) in &release.recording.unresolved_messages {
@@ -271,7 +271,7 @@ async fn check_rebuild(archive_name: &str) {
     std::fs::write(workspace.get_path("settings.toml"), settings).unwrap();
     let arguments = "devnet --data-dir devnet --settings settings.toml";
     let _devnet = workspace.start_daemon_with_log_filter(arguments, "warn,interlane_rollup::chain::import=info");
-    check_answers(&recording.state_answers).await;
+    check_responses(&recording.state_responses).await;
     // A node's earliest block does not show a snapshot, because a replay can lower it at any time.
     let read_log = |node: &NodeEntry| {
         std::fs::read_to_string(workspace.get_path(&format!("devnet/logs/{}.log", node.name))).unwrap_or_default()

@@ -13,7 +13,7 @@ use jsonrpsee::http_client::HttpClient;
 use serde_json::{Value, json};
 
 use super::recording::RETENTION_MS;
-use super::{RecordedResponse, Release, call_method, check_answers};
+use super::{RecordedResponse, Release, call_method, check_responses};
 use crate::archive::{Archiver, wait_for_executed_messages};
 use crate::damage::wait_for_metric;
 use crate::program::{Daemon, wait_until};
@@ -38,8 +38,8 @@ impl PrunedNetwork {
         let mut release = Release::unpack(ARCHIVE_NAME).await;
         // Repeated polls make empty blocks, so the newest block changes. The history's answers cover the recorded ones.
         let is_about_newest_block =
-            |answer: &RecordedResponse| ["eth_blockNumber", "eth_getBlockByNumber"].contains(&&*answer.method);
-        release.recording.state_answers.retain(|answer| !is_about_newest_block(answer));
+            |response: &RecordedResponse| ["eth_blockNumber", "eth_getBlockByNumber"].contains(&&*response.method);
+        release.recording.state_responses.retain(|response| !is_about_newest_block(response));
         for node in release.network.nodes.iter().filter(|node| is_rollup_node(node)) {
             let path = release.workspace.get_path(&format!("devnet/config/{}.toml", node.name));
             let (text, setting) = (files::read_text(&path).unwrap(), format!("retention_ms = {RETENTION_MS}"));
@@ -84,8 +84,8 @@ impl PrunedNetwork {
 
     async fn wait_for_header(&self, is_expected: impl Fn(&Header) -> bool) {
         wait_until(async || {
-            let answer = call_method(&self.release.network.base.rpc_urls[0], "interlane_getRegistryProof", &[]).await;
-            let Encoded(RegistryProof { finality, .. }) = serde_json::from_value(answer).unwrap();
+            let response = call_method(&self.release.network.base.rpc_urls[0], "interlane_getRegistryProof", &[]).await;
+            let Encoded(RegistryProof { finality, .. }) = serde_json::from_value(response).unwrap();
             is_expected(&finality.headers[0]).then_some(()).ok_or_else(|| finality.headers[0].rules.clone())
         })
         .await;
@@ -98,8 +98,8 @@ impl PrunedNetwork {
 
     /// Checks the recorded answers of every node. A request is repeated while a backfill has not reached its block.
     async fn check_recording(&self) {
-        check_answers(&self.release.recording.history_answers).await;
-        check_answers(&self.release.recording.state_answers).await;
+        check_responses(&self.release.recording.history_responses).await;
+        check_responses(&self.release.recording.state_responses).await;
     }
 
     /// Shows that the last rebuild of all rollup nodes could not start at the genesis.
@@ -164,7 +164,7 @@ async fn unresolved_messages_survive_the_first_floor_and_the_loss_of_every_rollu
     network.rebuild_nodes(|node| node.name == "verifier-0").await;
     network.check_recording().await;
     network.rebuild_nodes(is_rollup_node).await;
-    check_answers(&network.release.recording.state_answers).await;
+    check_responses(&network.release.recording.state_responses).await;
     // A replay from the floor ends the backfill, although no start reaches back to the nodes' retention.
     let verifier = network.release.network.nodes.iter().find(|node| node.role == Role::Verifier).unwrap();
     for rollup in &network.release.network.rollups {

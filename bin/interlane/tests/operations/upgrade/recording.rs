@@ -106,9 +106,14 @@ async fn create_pruned_history(client: &Client, payment: &SendRequest) -> BTreeM
     pruned_numbers
 }
 
-async fn record_answer(answers: &mut Vec<RecordedResponse>, url: &str, method: &str, parameters: &[Value]) -> Value {
+async fn record_response(
+    responses: &mut Vec<RecordedResponse>,
+    url: &str,
+    method: &str,
+    parameters: &[Value],
+) -> Value {
     let result = call_method(url, method, parameters).await;
-    answers.push(RecordedResponse {
+    responses.push(RecordedResponse {
         url: url.into(),
         method: method.into(),
         parameters: parameters.into(),
@@ -117,33 +122,34 @@ async fn record_answer(answers: &mut Vec<RecordedResponse>, url: &str, method: &
     result
 }
 
-async fn record_node_answers(recording: &mut Recording, url: &str, contract: Address, pruned_number: Option<u64>) {
-    let Recording { state_answers, history_answers, .. } = recording;
+async fn record_node_responses(recording: &mut Recording, url: &str, contract: Address, pruned_number: Option<u64>) {
+    let Recording { state_responses, history_responses, .. } = recording;
     let (sender, latest) = (json!(get_wallet(0).address()), json!("latest"));
     for method in ["eth_getBalance", "eth_getTransactionCount", "eth_getCode"] {
         for address in [sender.clone(), json!(RECIPIENT), json!(contract)] {
-            record_answer(state_answers, url, method, &[address, latest.clone()]).await;
+            record_response(state_responses, url, method, &[address, latest.clone()]).await;
         }
     }
-    record_answer(state_answers, url, "eth_getStorageAt", &[json!(contract), json!("0x0"), latest.clone()]).await;
-    record_answer(state_answers, url, "eth_getBlockByNumber", &[latest, json!(false)]).await;
-    record_answer(state_answers, url, "interlane_getSupply", &[]).await;
-    let last_number = record_answer(state_answers, url, "eth_blockNumber", &[]).await;
+    record_response(state_responses, url, "eth_getStorageAt", &[json!(contract), json!("0x0"), latest.clone()]).await;
+    record_response(state_responses, url, "eth_getBlockByNumber", &[latest, json!(false)]).await;
+    record_response(state_responses, url, "interlane_getSupply", &[]).await;
+    let last_number = record_response(state_responses, url, "eth_blockNumber", &[]).await;
     for number in
         pruned_number.map_or(0, |number| number + 1)..=serde_json::from_value::<U64>(last_number).unwrap().to::<u64>()
     {
         let block =
-            record_answer(history_answers, url, "eth_getBlockByNumber", &[json!(U64::from(number)), json!(true)]).await;
+            record_response(history_responses, url, "eth_getBlockByNumber", &[json!(U64::from(number)), json!(true)])
+                .await;
         for transaction in block["transactions"].as_array().unwrap() {
-            record_answer(history_answers, url, "eth_getTransactionReceipt", &[transaction["hash"].clone()]).await;
+            record_response(history_responses, url, "eth_getTransactionReceipt", &[transaction["hash"].clone()]).await;
         }
     }
     if pruned_number.is_some() {
         return;
     }
-    record_answer(history_answers, url, "eth_getLogs", &[json!({ "fromBlock": "earliest", "address": contract })])
+    record_response(history_responses, url, "eth_getLogs", &[json!({ "fromBlock": "earliest", "address": contract })])
         .await;
-    record_answer(history_answers, url, "interlane_getMessagesByWallet", &[sender]).await;
+    record_response(history_responses, url, "interlane_getMessagesByWallet", &[sender]).await;
 }
 
 #[tokio::test]
@@ -189,7 +195,7 @@ async fn record_release() {
     let pruned_numbers = if prunes { create_pruned_history(&client, &payment).await } else { BTreeMap::new() };
     for chain in network.iter_chains() {
         for url in &chain.rpc_urls {
-            record_node_answers(&mut recording, url, contract, pruned_numbers.get(&chain.chain_id).copied()).await;
+            record_node_responses(&mut recording, url, contract, pruned_numbers.get(&chain.chain_id).copied()).await;
         }
     }
     files::write_json(&workspace.get_path("recording.json"), &recording).unwrap();

@@ -43,10 +43,10 @@ impl Inbox {
             turns.push_back(sender.clone());
             VecDeque::new()
         });
-        let has_room = queue.len() < capacity;
-        queue.extend(has_room.then_some(bytes));
+        let has_capacity = queue.len() < capacity;
+        queue.extend(has_capacity.then_some(bytes));
         self.message_signal.notify_one();
-        has_room
+        has_capacity
     }
 
     fn pop_message(&self) -> Option<Message<PublicKey>> {

@@ -190,14 +190,14 @@ impl RejoinGuard {
         let (progress, epoch, vote_queue) = (self.progress.clone(), self.epoch.number, self.engine.vote_queue.clone());
         self.engine.network.serve_calls(move |_, GetHighestCertificate(requested)| {
             let certificate = progress.highest_certificate.lock().as_ref().map(Encode::encode);
-            let answer = check_epoch(epoch, requested).and_then(|()| match status {
+            let response = check_epoch(epoch, requested).and_then(|()| match status {
                 JournalStatus::Current => Ok(certificate),
                 JournalStatus::Lost { has_voted: false } if epoch == 0 && certificate.is_none() => Ok(None),
                 JournalStatus::Abandoned if epoch == 0 => Ok(None),
                 _ => Err(RequestError::Unavailable("the validator is rejoining".into())),
             });
             // The certificate can contain a vote of this node.
-            vote_queue.wait_for_votes().map(|()| answer)
+            vote_queue.wait_for_votes().map(|()| response)
         });
     }
 

@@ -26,9 +26,9 @@ use crate::vote_mark::{VoteId, VoteKind};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
 /// The wait for the peers beyond those that must answer. The slowest may be the only one that has seen later votes.
-const LATE_ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
+const LATE_RESPONSE_TIMEOUT: Duration = Duration::from_millis(250);
 /// The same after a forced rejoin, for which an operator starts all validators.
-const FORCED_LATE_ANSWER_TIMEOUT: Duration = Duration::from_secs(10);
+const FORCED_LATE_RESPONSE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Covers a new connection. No follower must answer, since all may be down.
 const FOLLOWER_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_QUERIED_FOLLOWERS: usize = 64;
@@ -56,14 +56,14 @@ impl RejoinGuard {
     /// for one more if its files are a copy: all of the former may have been restored too, or stopped at that time.
     /// It also asks the log's followers, because every peer may be silent or restored.
     pub(super) async fn fetch_sent_votes(&self, is_forced: bool) -> Vec<VoteId> {
-        let check_answer = |answer: Result<_, NetworkError>| answer.map_err(|error| error.to_string());
+        let check_response = |response: Result<_, NetworkError>| response.map_err(|error| error.to_string());
         let mut queries = FuturesUnordered::from_iter(
             self.iter_peers()
-                .map(|peer| self.query_peer(peer, GetReceivedVotes(EpochNumber(self.epoch.number)), check_answer)),
+                .map(|peer| self.query_peer(peer, GetReceivedVotes(EpochNumber(self.epoch.number)), check_response)),
         );
         let required_count = self.get_quorum() - usize::from(is_forced || !self.engine.vote_mark.is_copy());
         let mut votes = queries.by_ref().take(required_count).concat().await;
-        let timeout = if is_forced { FORCED_LATE_ANSWER_TIMEOUT } else { LATE_ANSWER_TIMEOUT };
+        let timeout = if is_forced { FORCED_LATE_RESPONSE_TIMEOUT } else { LATE_RESPONSE_TIMEOUT };
         let timeout = timeout + self.get_connection_delay();
         let deadline = join(self.context.runtime().sleep(timeout), self.engine.stop_delay.wait_for_end());
         let (late_votes, followed_votes) =
@@ -88,33 +88,33 @@ impl RejoinGuard {
         endpoint.set_addresses(&addresses);
         let followers = addresses.into_keys().choose_multiple(&mut runtime.create_rng(), MAX_QUERIED_FOLLOWERS);
         self.engine.stop_delay.start_timer();
-        let (endpoint, mut answers) = (&endpoint, Vec::new());
+        let (endpoint, mut responses) = (&endpoint, Vec::new());
         let call_follower = |node, timeout, delay| async move {
             runtime.sleep(delay).await;
-            let answer = endpoint.call(node, &GetNewestFinalization, timeout).await;
+            let response = endpoint.call(node, &GetNewestFinalization, timeout).await;
             let certificate =
-                answer.iter().flatten().find_map(|(_, bytes)| codec::decode::<LogCertificate>(bytes).ok());
+                response.iter().flatten().find_map(|(_, bytes)| codec::decode::<LogCertificate>(bytes).ok());
             if certificate.is_some_and(|certificate| certificate.epoch > self.epoch.number) {
                 // A valid handover ends this epoch, and with it the guard.
                 runtime.timeout(timeout, self.engine.handovers.fetch_from(endpoint, node)).await.ok();
             }
-            (node, answer)
+            (node, response)
         };
         let mut calls = FuturesUnordered::from_iter(
             followers
                 .into_iter()
                 .map(|node| call_follower(node, FOLLOWER_TIMEOUT + self.get_connection_delay(), Duration::ZERO)),
         );
-        while let Some((node, answer)) = calls.next().await {
-            match answer {
-                Ok(answer) => answers.extend(answer),
+        while let Some((node, response)) = calls.next().await {
+            match response {
+                Ok(response) => responses.extend(response),
                 Err(_) if self.engine.config.followers.contains(&node) && self.engine.stop_delay.is_running() => {
                     calls.push(call_follower(node, REQUEST_TIMEOUT, RETRY_DELAY));
                 }
                 Err(_) => {}
             }
         }
-        let decoded = answers
+        let decoded = responses
             .into_iter()
             .filter_map(|(hash, bytes)| decode_finalization(hash, &bytes, self.engine.handovers.epochs()));
         decoded.filter(|value| self.is_valid_certificate(&Certificate::Finalization(value.clone()))).collect()
@@ -146,13 +146,13 @@ impl RejoinGuard {
     /// Returns the highest certified view that a quorum knows, which includes this node if it is a validator. Unlike
     /// [`Self::fetch_certified_view`], it leaves the record of a running voter alone.
     pub(super) async fn fetch_quorum_view(&self) -> u64 {
-        let check_answer = |answer: Result<Option<Bytes>, NetworkError>| {
-            let Some(bytes) = answer.map_err(|error| error.to_string())? else { return Ok(0) };
+        let check_response = |response: Result<Option<Bytes>, NetworkError>| {
+            let Some(bytes) = response.map_err(|error| error.to_string())? else { return Ok(0) };
             Ok(self.verify_certificate(bytes).ok_or("invalid certificate")?.view().get())
         };
         let request = GetHighestCertificate(EpochNumber(self.epoch.number));
         let queries = FuturesUnordered::from_iter(
-            self.iter_peers().map(|peer| self.query_peer(peer, request.clone(), check_answer)),
+            self.iter_peers().map(|peer| self.query_peer(peer, request.clone(), check_response)),
         );
         let views = queries.take(self.get_quorum() - usize::from(self.scheme.me().is_some()));
         views.fold(self.get_certified_view().unwrap_or(0), |highest, view| ready(highest.max(view))).await
@@ -169,7 +169,7 @@ impl RejoinGuard {
             .map(|vote| vote.view.saturating_sub(self.progress.schedule.get_rejoin_margin()))
             .max()
             .unwrap_or(0);
-        let start_timeout = || self.context.runtime().sleep(FORCED_LATE_ANSWER_TIMEOUT);
+        let start_timeout = || self.context.runtime().sleep(FORCED_LATE_RESPONSE_TIMEOUT);
         loop {
             // A survivor that answers after a follower knows at least as much.
             let finalizations = self.fetch_followed_finalizations().await;
@@ -195,25 +195,25 @@ impl RejoinGuard {
     /// Observes the highest certificate of `peer`, and returns whether it has kept its journal. In epoch 0 a peer
     /// without a certificate may have lost it; in later ones such a peer does not answer.
     async fn fetch_certificate(&self, peer: NodeId) -> bool {
-        let check_answer = |answer: Result<_, NetworkError>| match answer.map_err(|error| error.to_string())? {
+        let check_response = |response: Result<_, NetworkError>| match response.map_err(|error| error.to_string())? {
             Some(bytes) => self.accept_certificate(bytes).map(|_| true).ok_or_else(|| "invalid certificate".into()),
             None => Ok(self.epoch.number > 0),
         };
-        self.query_peer(peer, GetHighestCertificate(EpochNumber(self.epoch.number)), check_answer).await
+        self.query_peer(peer, GetHighestCertificate(EpochNumber(self.epoch.number)), check_response).await
     }
 
-    /// Repeats `request` until `check_answer` accepts the result.
+    /// Repeats `request` until `check_response` accepts the result.
     async fn query_peer<M: Method, T>(
         &self,
         peer: NodeId,
         request: M,
-        check_answer: impl Fn(Result<M::Response, NetworkError>) -> Result<T, String>,
+        check_response: impl Fn(Result<M::Response, NetworkError>) -> Result<T, String>,
     ) -> T {
         let mut attempt_count = 0;
         loop {
             attempt_count += 1;
-            let answer = self.engine.network.call(peer, &request, REQUEST_TIMEOUT).await;
-            match check_answer(answer) {
+            let response = self.engine.network.call(peer, &request, REQUEST_TIMEOUT).await;
+            match check_response(response) {
                 Ok(value) => return value,
                 Err(cause) if attempt_count % ATTEMPTS_PER_WARNING == 0 => {
                     tracing::warn!(%peer, cause, "not voting until enough other validators have answered");

@@ -89,15 +89,15 @@ fn peer_that_sends_only_unrequested_answers_delays_a_catch_up_by_one_backfill_ti
             let last_index = cluster.read_header(1, cluster.logs[&1].get_tip_index() + 600).await.log_index;
             let (network, victim) = (cluster.networks[&liar].clone(), cluster.networks[&0].node_id());
             // An empty response to a request id that is never used.
-            const ANSWER: &[u8] = &[255, 0, 0, 0, 0, 0, 0, 0, 1, 0];
+            const RESPONSE: &[u8] = &[255, 0, 0, 0, 0, 0, 0, 0, 1, 0];
             // Its first answers make it a preferred peer.
             let sent_count = AtomicUsize::new(0);
             network.intercept_requests(Direction::Outgoing, move |_, message: BackfillMessage| {
-                (message.0 == ANSWER || sent_count.fetch_add(1, Ordering::Relaxed) < 100).then_some(message)
+                (message.0 == RESPONSE || sent_count.fetch_add(1, Ordering::Relaxed) < 100).then_some(message)
             });
             network.runtime().clone().spawn(async move {
                 loop {
-                    network.notify(victim, &BackfillMessage(ANSWER.into()));
+                    network.notify(victim, &BackfillMessage(RESPONSE.into()));
                     network.runtime().sleep(Duration::from_millis(100)).await;
                 }
             });

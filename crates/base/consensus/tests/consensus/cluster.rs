@@ -156,8 +156,8 @@ impl Cluster {
         let (block, certificate) = log.find_certified_entry(log.get_tip_index()).await.unwrap();
         let network =
             Network::new(&self.simulation.start_process(FOLLOWER_HOST), NetworkId::default(), get_follower_key());
-        let answer = Some((block.header.compute_hash(), certificate));
-        network.serve_calls(move |_, GetNewestFinalization| std::future::ready(Ok(answer.clone())));
+        let response = Some((block.header.compute_hash(), certificate));
+        network.serve_calls(move |_, GetNewestFinalization| std::future::ready(Ok(response.clone())));
         network.listen(FOLLOWER_HOST).unwrap();
     }
 

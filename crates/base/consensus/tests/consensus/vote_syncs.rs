@@ -61,8 +61,8 @@ fn a_vote_that_cannot_be_synced_leaves_in_no_certificate() {
             simulation.set_write_limit(HOSTS[0], Some(step_count));
             simulation.sleep(Duration::from_secs(2)).await;
             let (peer, request) = (cluster.networks[&0].node_id(), GetHighestCertificate(EpochNumber(0)));
-            let answer = cluster.networks[&1].call(peer, &request, BLOCK_TIME).await;
-            exposed_votes.lock().extend(answer.ok().flatten().map(identify_certified_vote));
+            let response = cluster.networks[&1].call(peer, &request, BLOCK_TIME).await;
+            exposed_votes.lock().extend(response.ok().flatten().map(identify_certified_vote));
             let committed = cluster.read_header(1, cluster.logs[&1].get_tip_index()).await;
             let read_certificate = |index| cluster.logs[&0].read_certificate(index).unwrap();
             let certificate = (0..committed.log_index + 8).rev().find_map(read_certificate).unwrap();

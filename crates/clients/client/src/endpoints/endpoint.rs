@@ -79,7 +79,7 @@ impl Endpoint {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let mut timer = RequestTimer { endpoint: self, start: Instant::now(), is_answered: false };
+        let mut timer = RequestTimer { endpoint: self, start: Instant::now(), has_responded: false };
         let result = async {
             let rpc = self.connect_http()?;
             match request(rpc.clone()).await {
@@ -93,7 +93,7 @@ impl Endpoint {
         let result = result.await;
         let error = match result {
             Ok(_) | Err(ClientError::Refused { .. }) => {
-                timer.is_answered = true;
+                timer.has_responded = true;
                 return result;
             }
             Err(error @ ClientError::InvalidResponse(InvalidResponse::Json(_))) => {
@@ -131,13 +131,13 @@ impl Endpoint {
 struct RequestTimer<'a> {
     endpoint: &'a Endpoint,
     start: Instant,
-    is_answered: bool,
+    has_responded: bool,
 }
 
 impl Drop for RequestTimer<'_> {
     fn drop(&mut self) {
         let elapsed = self.start.elapsed();
-        if self.is_answered {
+        if self.has_responded {
             self.endpoint.set_latency(elapsed);
         } else if elapsed * 2 > self.endpoint.get_latency() {
             // Without an answer, `elapsed` is only a lower bound.

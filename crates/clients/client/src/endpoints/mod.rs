@@ -1,7 +1,7 @@
 //! Selects among the RPC endpoints of one chain. `journal/decisions/endpoint-selection.md` explains the delays.
 
-mod answers;
 mod endpoint;
+mod responses;
 #[cfg(test)]
 mod tests;
 mod url;
@@ -17,9 +17,9 @@ use jsonrpsee::http_client::HttpClient;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::answers::describe_cause;
 use self::endpoint::Endpoint;
 pub use self::endpoint::LatencySample;
+use self::responses::describe_cause;
 pub use self::url::EndpointUrl;
 use crate::{ClientError, Verifier};
 

@@ -59,10 +59,10 @@ impl MockChain {
 
     /// Makes each kind of request, and returns the indexes of the endpoints that were asked.
     async fn send_requests(&self) -> Vec<usize> {
-        self.endpoints.fetch_answers(1, |rpc| self.respond(rpc)).await.unwrap();
-        self.endpoints.fetch_answers(2, |rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_responses(1, |rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.fetch_responses(2, |rpc| self.respond(rpc)).await.unwrap();
         self.endpoints.fetch_votes(PartialOrd::le, |rpc| self.respond(rpc)).await.unwrap();
-        self.endpoints.find_answer(|rpc| self.respond(rpc)).await.unwrap();
+        self.endpoints.find_response(|rpc| self.respond(rpc)).await.unwrap();
         self.asked_indexes.take()
     }
 }
@@ -103,7 +103,7 @@ async fn endpoints_that_have_timed_out_are_asked_but_not_awaited() {
         for endpoint in &chain.endpoints.0[1..] {
             *endpoint.sample.lock() = serde_json::from_value(sample.clone()).unwrap();
         }
-        assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
+        assert_eq!(chain.endpoints.find_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), 7);
     }
 }
 
@@ -113,9 +113,9 @@ async fn one_fast_liar_decides_nothing() {
     let liars = [ABSENT, Respond(Some(8), 0), Refuse(ErrorCode::ExecutionReverted)].into_iter();
     let chains = liars.flat_map(|liar| list_placements(liar, slow, 4).chain(list_placements(liar, CORRECT, 3)));
     let check_chain = async |chain: MockChain| {
-        assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
-        assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
-        assert!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap().is_some());
+        assert_eq!(chain.endpoints.fetch_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+        assert_eq!(chain.endpoints.find_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), 7);
+        assert!(chain.endpoints.find_response(|rpc| chain.respond(rpc)).await.unwrap().is_some());
     };
     join_all(chains.map(check_chain)).await;
 }
@@ -124,7 +124,7 @@ async fn one_fast_liar_decides_nothing() {
 async fn slow_endpoints_are_awaited_once_an_equally_slow_one_has_answered() {
     let chain = MockChain::new(&[Respond(Some(8), 0), Respond(Some(7), 2500), Respond(Some(7), 2700)]);
     for _ in 0..2 {
-        assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+        assert_eq!(chain.endpoints.fetch_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
     }
 }
 
@@ -166,9 +166,9 @@ async fn rising_counters_do_not_wait_for_a_hung_endpoint() {
 #[tokio::test]
 async fn a_recovered_endpoint_completes_an_agreement() {
     let chain = create_recovered_chain(CORRECT, Respond(Some(7), 1500));
-    assert_eq!(chain.endpoints.fetch_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+    assert_eq!(chain.endpoints.fetch_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
     let chain = create_recovered_chain(CORRECT, Respond(Some(7), 1500));
-    assert_eq!(chain.endpoints.find_agreed_answer(|rpc| chain.respond(rpc)).await.unwrap(), 7);
+    assert_eq!(chain.endpoints.find_agreed_response(|rpc| chain.respond(rpc)).await.unwrap(), 7);
 }
 
 #[tokio::test]
@@ -182,7 +182,9 @@ async fn a_vote_and_a_refusal_wait_for_a_recovered_third() {
         }),
         Some(value) => Ok(value),
     };
-    assert!(chain.endpoints.fetch_agreed_answer(refuse_call).await.unwrap_err().has_code(ErrorCode::ExecutionReverted));
+    assert!(
+        chain.endpoints.fetch_agreed_response(refuse_call).await.unwrap_err().has_code(ErrorCode::ExecutionReverted)
+    );
 }
 
 #[tokio::test]
@@ -192,7 +194,7 @@ async fn a_momentary_difference_does_not_wait_for_a_hung_endpoint() {
         let value = chain.respond(rpc).await?;
         Ok(if chain.asked_indexes.borrow().len() > 3 { Some(8) } else { value })
     };
-    assert_eq!(chain.endpoints.fetch_agreed_answer(respond_equally_after_first_attempt).await.unwrap(), Some(8));
+    assert_eq!(chain.endpoints.fetch_agreed_response(respond_equally_after_first_attempt).await.unwrap(), Some(8));
 }
 
 #[tokio::test]
@@ -202,7 +204,7 @@ async fn one_answer_does_not_outweigh_the_others_refusals() {
         assert!(error.has_code(ErrorCode::ExecutionReverted));
     }
     for chain in list_placements(ABSENT, Refuse(ErrorCode::PrunedHistory), 4) {
-        let error = chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap_err();
+        let error = chain.endpoints.find_response(|rpc| chain.respond(rpc)).await.unwrap_err();
         assert!(error.has_code(ErrorCode::PrunedHistory));
     }
 }
@@ -213,7 +215,7 @@ async fn a_denial_needs_two_endpoints_if_there_are_two() {
         [(&[ABSENT][..], true), (&[ABSENT, Dead], false), (&[ABSENT, Dead, Hung, ABSENT], true)]
     {
         let chain = MockChain::new(behaviors);
-        let result = chain.endpoints.find_answer_or_deny(|rpc| chain.respond(rpc)).await;
+        let result = chain.endpoints.find_response_or_deny(|rpc| chain.respond(rpc)).await;
         assert_eq!(result.ok(), is_denied.then_some(None), "{behaviors:?}");
     }
 }
@@ -221,7 +223,7 @@ async fn a_denial_needs_two_endpoints_if_there_are_two() {
 #[tokio::test]
 async fn the_only_node_with_old_history_is_found() {
     for chain in list_placements(Respond(Some(7), 100), Refuse(ErrorCode::PrunedHistory), 4) {
-        assert_eq!(chain.endpoints.find_answer(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
+        assert_eq!(chain.endpoints.find_response(|rpc| chain.respond(rpc)).await.unwrap(), Some(7));
     }
 }
 

@@ -114,7 +114,7 @@ impl Client {
                 Ok((proofs, remaining))
             };
             let proofs;
-            (proofs, remaining) = self.get_endpoints(producer)?.fetch_answers(1, request).await?.swap_remove(0);
+            (proofs, remaining) = self.get_endpoints(producer)?.fetch_responses(1, request).await?.swap_remove(0);
             let size = codec::get_encoded_length(&proofs);
             if byte_count.fetch_add(size, Ordering::Relaxed) + size > MAX_STATEMENT_BYTES {
                 return Err(ClientError::StatementTooLarge);

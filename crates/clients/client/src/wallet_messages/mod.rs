@@ -127,7 +127,7 @@ impl Client {
             let end = cursor.end_blocks.get(&chain).map(|&block_number| PageCursor { block_number, event_index: 0 });
             let fetch_page = |rpc| fetch_entries(rpc, wallet, end, entry_count);
             let endpoints = self.get_endpoints(chain)?;
-            endpoints.fetch_complete_answers(2, |page| is_complete(page, entry_count), fetch_page).await
+            endpoints.fetch_complete_responses(2, |page| is_complete(page, entry_count), fetch_page).await
         };
         self.query_listed_chains(chains, fetch_pages).await
     }

@@ -102,13 +102,14 @@ fn f09_message_has_no_system_authority() {
 
 #[test]
 fn f11_failed_call_leaves_only_its_reason_and_a_return() {
-    let wrong_answer = create_step(Action::Return, Address::ZERO, 0, vec![1; 32]);
-    let short_answer = create_step(Action::Return, Address::ZERO, 0, IRecipient::receiveMessageCall::SELECTOR.to_vec());
+    let wrong_response = create_step(Action::Return, Address::ZERO, 0, vec![1; 32]);
+    let short_response =
+        create_step(Action::Return, Address::ZERO, 0, IRecipient::receiveMessageCall::SELECTOR.to_vec());
     for (asset, last_step, expected) in [
         (NATIVE, create_revert_step(), "sold out"),
         (TOKEN, create_revert_step(), "sold out"),
-        (NATIVE, wrong_answer, "UnexpectedReturnValue"),
-        (TOKEN, short_answer, "UnexpectedReturnValue"),
+        (NATIVE, wrong_response, "UnexpectedReturnValue"),
+        (TOKEN, short_response, "UnexpectedReturnValue"),
     ] {
         let mut network = Network::new();
         let runner = network.deploy_runner(B);

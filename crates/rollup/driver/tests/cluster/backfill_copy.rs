@@ -101,18 +101,18 @@ fn one_peer_of_any_role_supplies_the_whole_history() {
 fn a_node_is_ready_while_its_peers_are_silent_and_copies_once_one_answers() {
     run_configured_cluster(prefer_snapshots, async |mut cluster| {
         let expected = resolve_messages_without_replay(&mut cluster).await;
-        let is_answering = Arc::new(AtomicBool::new(false));
+        let is_responseing = Arc::new(AtomicBool::new(false));
         for (index, host) in VERIFIERS.into_iter().enumerate() {
-            let is_answering = is_answering.clone();
+            let is_responseing = is_responseing.clone();
             cluster.networks[host].intercept_responses::<GetHistoryStatus>(Direction::Outgoing, move |_, status| {
-                (index == 0 && is_answering.load(Ordering::Relaxed)).then_some(status)
+                (index == 0 && is_responseing.load(Ordering::Relaxed)).then_some(status)
             });
         }
         cluster.rebuild_hosts(&[OPERATOR]).await;
         cluster.sleep_ms(15_000).await;
         assert_eq!(get_first_index(&cluster, OPERATOR), MESSAGE_COUNT);
         assert!(cluster.get_history(OPERATOR).is_backfill_pending());
-        is_answering.store(true, Ordering::Relaxed);
+        is_responseing.store(true, Ordering::Relaxed);
         cluster.wait_for_backfill(OPERATOR).await;
         assert_provable_messages(&cluster, OPERATOR).await;
         assert!(read_all_blocks(&cluster, OPERATOR) == expected);

@@ -206,11 +206,11 @@ fn a_relayer_asks_another_node_after_a_truncated_delivery() {
 fn a_relayer_asks_another_node_after_a_proof_under_an_expired_header() {
     run_configured_cluster(use_default_parameters, async |mut cluster| {
         let network = cluster.connect_relayer(0);
-        // Every answer is empty until `answer` is set. The first node to answer after that always repeats it.
-        let (answer, faulty_node) = (Arc::new(OnceLock::new()), OnceLock::new());
-        let shared_answer = answer.clone();
+        // Every answer is empty until `response` is set. The first node to answer after that always repeats it.
+        let (response, faulty_node) = (Arc::new(OnceLock::new()), OnceLock::new());
+        let shared_response = response.clone();
         network.intercept_responses::<GetDeliveries>(Direction::Incoming, move |node, deliveries| {
-            let Some(expired) = shared_answer.get().cloned() else { return Some(Vec::new()) };
+            let Some(expired) = shared_response.get().cloned() else { return Some(Vec::new()) };
             Some(if node == *faulty_node.get_or_init(|| node) { vec![Ok(expired)] } else { deliveries })
         });
         cluster.start_relayer(&network, Default::default());
@@ -220,7 +220,7 @@ fn a_relayer_asks_another_node_after_a_proof_under_an_expired_header() {
         let expired = cluster.fetch_delivery(OPERATOR, SOURCE, DESTINATION, 0).await.unwrap();
         let parameters = cluster.config.genesis.parameters;
         cluster.sleep_ms(parameters.proof_window * parameters.block_time_ms).await;
-        answer.set(expired).unwrap();
+        response.set(expired).unwrap();
         cluster.sleep_ms(1_200).await;
         assert_eq!(cluster.get_balance(OPERATOR, DESTINATION), Some(1));
     });
@@ -252,7 +252,7 @@ fn one_peers_backlog_of_delivery_requests_does_not_delay_another() {
         let flooder = Network::from_genesis(&runtime, &cluster.keys.genesis, None);
         let _flood = Vec::from_iter((0..2_000).map(|_| flooder.call(node, &request, TIMEOUT)));
         cluster.sleep_ms(100).await;
-        let answer = cluster.client.call(node, &request, Duration::from_millis(500)).await.unwrap();
-        assert!(answer[0].is_ok());
+        let response = cluster.client.call(node, &request, Duration::from_millis(500)).await.unwrap();
+        assert!(response[0].is_ok());
     });
 }

@@ -215,9 +215,9 @@ async fn rebuild_only_node(cluster: &mut Cluster) -> ChainHistory {
 fn a_replay_waits_for_the_only_storage_node_with_older_snapshots() {
     run_with_older_snapshots(async |mut cluster, _, older, number| {
         let (network, is_running) = (&cluster.networks[VALIDATORS[0]], Arc::new(AtomicBool::new(false)));
-        let should_answer = is_running.clone();
+        let should_respond = is_running.clone();
         network.intercept_requests::<ListOlderSnapshots>(Direction::Incoming, move |_, request| {
-            should_answer.load(Relaxed).then_some(request)
+            should_respond.load(Relaxed).then_some(request)
         });
         list_older_snapshots(&cluster, VALIDATORS[0], older);
         let history = rebuild_only_node(&mut cluster).await;

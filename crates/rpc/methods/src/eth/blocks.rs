@@ -10,7 +10,7 @@ use interlane_execution::{BlockHeader, ChainBlock};
 use super::format::{Block, format_block, format_header_with_logs};
 use crate::caller::Caller;
 use crate::error::Result;
-use crate::size::{HASH_BYTES, estimate_transaction_bytes, reserve_block_answer};
+use crate::size::{HASH_BYTES, estimate_transaction_bytes, reserve_block_response};
 use crate::view::View;
 
 impl View {
@@ -59,7 +59,7 @@ impl View {
                     true => block.receipts.iter().map(estimate_transaction_bytes).sum(),
                     false => HASH_BYTES * block.receipts.len(),
                 };
-                reserve_block_answer(self.config(), caller, byte_count)?;
+                reserve_block_response(self.config(), caller, byte_count)?;
                 let logs = block.receipts.iter().flat_map(|receipt| &receipt.logs);
                 Ok(Some(format_block(&block, self.get_formatted_header(&block.header, logs)?, has_full_transactions)))
             }

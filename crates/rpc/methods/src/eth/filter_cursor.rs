@@ -83,7 +83,7 @@ mod tests {
                 cursor.advance_to(end);
                 return true;
             }
-            cursor.advance_when_sent(end, self.caller.watch_answer());
+            cursor.advance_when_sent(end, self.caller.watch_response());
             if is_refused {
                 self.caller.fail_last_signal()
             } else {
@@ -92,8 +92,8 @@ mod tests {
             true
         }
 
-        fn send_answer(self) -> Vec<u64> {
-            self.caller.memory.signal_when_sent(self.caller.queue_answer(1));
+        fn send_response(self) -> Vec<u64> {
+            self.caller.memory.signal_when_sent(self.caller.queue_response(1));
             self.caller.memory.release_sent_bytes(1);
             self.logs
         }
@@ -113,12 +113,12 @@ mod tests {
                         let has_started = request.poll_filter(&mut cursor, block_count, is_refused);
                         assert_eq!(has_started, !has_unsent_logs, "seed {seed}");
                     }
-                    10..16 => received.extend(std::mem::replace(request, Request::new()).send_answer()),
+                    10..16 => received.extend(std::mem::replace(request, Request::new()).send_response()),
                     // The connection closes before or after its answer is queued.
                     16 => *request = Request::new(),
                     17 | 18 => {
                         let caller = std::mem::replace(request, Request::new()).caller;
-                        caller.memory.signal_when_sent(caller.queue_answer(1));
+                        caller.memory.signal_when_sent(caller.queue_response(1));
                     }
                     // A restart keeps the position, which is what the filter's file holds.
                     _ => {
@@ -139,7 +139,7 @@ mod tests {
             request.poll_filter(&mut cursor, 2, false);
             cursor.advance_to(LogCursor::at_block(9));
             if is_sent {
-                drop(request.send_answer())
+                drop(request.send_response())
             } else {
                 drop(request)
             }

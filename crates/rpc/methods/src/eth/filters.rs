@@ -123,8 +123,8 @@ impl InstalledFilter {
                 cursor.advance_to(end);
                 self.write_cursor(chain, id, &mut cursor, FilterEvent::Read { has_logs: false });
             } else {
-                caller.reserve_answer(page.byte_count)?;
-                let signal = caller.watch_answer();
+                caller.reserve_response(page.byte_count)?;
+                let signal = caller.watch_response();
                 cursor.advance_when_sent(end, signal.clone());
                 chain.node().runtime.spawn(chain.clone().store_sent_page(id, self.clone(), signal, exit_guard));
             }
@@ -135,8 +135,8 @@ impl InstalledFilter {
         for number in start.block_number..=last_number {
             hashes.extend(view.history.get_header(number)?.map(|stored| stored.header.compute_hash()));
         }
-        caller.reserve_answer(HASH_BYTES * hashes.len())?;
-        cursor.advance_when_sent(LogCursor::at_block(last_number + 1), caller.watch_answer());
+        caller.reserve_response(HASH_BYTES * hashes.len())?;
+        cursor.advance_when_sent(LogCursor::at_block(last_number + 1), caller.watch_response());
         Ok(PollResult::Changes(FilterChanges::Hashes(hashes)))
     }
 }

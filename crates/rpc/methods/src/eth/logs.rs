@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::format::{format_log, iter_matching_logs};
 use crate::Config;
 use crate::error::{Result, RpcError};
-use crate::size::{describe_oversized_answer, estimate_block_bytes, estimate_log_bytes};
+use crate::size::{describe_oversized_response, estimate_block_bytes, estimate_log_bytes};
 use crate::view::View;
 
 /// Addresses, topics, hashes or storage keys in one request.
@@ -113,7 +113,7 @@ pub(super) fn find_logs(view: &View, filter: &Filter) -> Result<LogPage> {
         }
         Some(LogCursor { block_number, .. }) => {
             let subject = format!("the matching logs of block {block_number:#x}");
-            Err(describe_oversized_answer(config, &subject, "use interlane_getLogPage"))
+            Err(describe_oversized_response(config, &subject, "use interlane_getLogPage"))
         }
     }
 }

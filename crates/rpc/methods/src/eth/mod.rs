@@ -55,7 +55,7 @@ pub use self::tracing::TracingApiServer;
 use crate::caller::Caller;
 use crate::chain::Chain;
 use crate::error::{Result, RpcError};
-use crate::size::{estimate_receipt_bytes, reserve_block_answer};
+use crate::size::{estimate_receipt_bytes, reserve_block_response};
 use crate::view::View;
 
 impl Chain {
@@ -71,7 +71,7 @@ impl Chain {
     /// Returns the logs that `scan` finds, if they fit the memory budget.
     async fn query_logs(&self, scan: impl FnOnce(&View) -> Result<LogPage> + Send + 'static) -> RpcResult<LogPage> {
         let caller = Caller::get_current();
-        let reserve_page = move |page: LogPage| caller.reserve_answer(page.byte_count).map(|()| page);
+        let reserve_page = move |page: LogPage| caller.reserve_response(page.byte_count).map(|()| page);
         Ok(self.query(move |view| reserve_page(scan(view)?)).await?)
     }
 }
@@ -170,7 +170,7 @@ impl EthApiServer for Chain {
         let caller = Caller::get_current();
         let list_receipts = move |view: &View| {
             let Some(block) = view.find_block(block)? else { return Ok(None) };
-            reserve_block_answer(view.config(), &caller, block.receipts.iter().map(estimate_receipt_bytes).sum())?;
+            reserve_block_response(view.config(), &caller, block.receipts.iter().map(estimate_receipt_bytes).sum())?;
             Ok(Some(iter_receipt_positions(&block).map(|position| format_receipt(&block, position)).collect()))
         };
         Ok(self.query(list_receipts).await?)
@@ -313,7 +313,7 @@ impl EthApiServer for Chain {
         let (chain, caller) = (self.clone(), Caller::get_current());
         let exit_guard = self.node().exit_lock.clone().read_owned().await;
         let skip_old_blocks = move |_: &View| {
-            installed.skip_old_blocks(&chain, id, caller.watch_answer(), exit_guard);
+            installed.skip_old_blocks(&chain, id, caller.watch_response(), exit_guard);
             Ok(logs)
         };
         Ok(self.query(skip_old_blocks).await?)

@@ -103,7 +103,7 @@ impl Chain {
             return serialize();
         }
         let (caller, _permit) = (Caller::get_current(), self.reserve_query()?);
-        let job = move || caller.reserve_answer(byte_count).and_then(|()| serialize());
+        let job = move || caller.reserve_response(byte_count).and_then(|()| serialize());
         Box::pin(self.run_job(JobClass::Query, job)).await
     }
 

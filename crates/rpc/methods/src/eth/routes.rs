@@ -125,9 +125,9 @@ impl Chain {
     async fn fetch_simulated_hop(&self, request: &SimulateEntries) -> Result<(Hop, Vec<Message>)> {
         let (_permit, rollup) = (self.reserve_waiting_call()?, &self.node().rollup);
         let fetch_hop = |peer| async move {
-            let answer =
+            let response =
                 rollup.network().call(peer, request, REMOTE_TIMEOUT).await.map_err(|error| error.to_string())?;
-            Ok((serde_json::from_str(&answer.json).map_err(|error| error.to_string())?, answer.sent_messages))
+            Ok((serde_json::from_str(&response.json).map_err(|error| error.to_string())?, response.sent_messages))
         };
         let (peers, should_give_up) = (rollup.shuffle_chain_nodes(request.chain), |_: &[&String], count| count == 0);
         let hedged = rollup.network().hedge_requests::<SimulateEntries, _, _, _>(peers, fetch_hop, should_give_up);
@@ -198,7 +198,7 @@ pub fn serve_simulations(node: &Arc<Node>) {
     let server = node.clone();
     node.rollup.network().serve_calls(move |_, request: SimulateEntries| {
         let chain = server.find_chain(request.chain);
-        let answer = server.runtime.spawn(async move {
+        let response = server.runtime.spawn(async move {
             let chain = chain.ok_or_else(|| RpcError::new(ErrorCode::NotReady, "the node does not host the chain"))?;
             chain.wait_for_state(request.block_number).await;
             let limits = Limits { timeout: REMOTE_TIMEOUT, ..chain.create_limits() };
@@ -207,8 +207,8 @@ pub fn serve_simulations(node: &Arc<Node>) {
             Ok::<_, RpcError>(SimulatedHop { json: serde_json::to_string(&hop)?, sent_messages })
         });
         async move {
-            let answer = answer.await.map_err(|_| RequestError::Unavailable("the node is stopping".into()))?;
-            answer.map_err(|error| RequestError::Unavailable(error.to_string()))
+            let response = response.await.map_err(|_| RequestError::Unavailable("the node is stopping".into()))?;
+            response.map_err(|error| RequestError::Unavailable(error.to_string()))
         }
     });
 }

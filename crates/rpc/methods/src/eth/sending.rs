@@ -155,7 +155,7 @@ impl Chain {
             let message = format!("the list has {actual} transactions, maximum {limit}");
             return Err(RpcError::new(ErrorCode::InvalidParameters, message));
         }
-        Caller::get_current().reserve_answer(actual * PREPAID_ENTRY_BYTES)?;
+        Caller::get_current().reserve_response(actual * PREPAID_ENTRY_BYTES)?;
         let results = self.submit_all(transactions.into_iter().map(|raw| raw.0).collect(), SendMethod::List).await;
         Ok(results
             .into_iter()

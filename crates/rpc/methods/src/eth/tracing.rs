@@ -148,9 +148,9 @@ impl Chain {
     }
 }
 
-/// Counts `answer` in the memory budget.
-fn reserve_answer(answer: Result<Box<RawValue>>) -> RpcResult<Box<RawValue>> {
-    Ok(answer.and_then(|json| Caller::get_current().reserve_answer(json.get().len()).map(|()| json))?)
+/// Counts `response` in the memory budget.
+fn reserve_response(response: Result<Box<RawValue>>) -> RpcResult<Box<RawValue>> {
+    Ok(response.and_then(|json| Caller::get_current().reserve_response(json.get().len()).map(|()| json))?)
 }
 
 #[async_trait]
@@ -163,7 +163,7 @@ impl TracingApiServer for Chain {
             tracer.limits().replay_receipts(simulator, &block.receipts[..index])?;
             tracer.trace_receipt(simulator, &block, index)
         });
-        reserve_answer(trace.await)
+        reserve_response(trace.await)
     }
 
     async fn trace_block(&self, block: BlockId, options: Option<Value>) -> RpcResult<Box<RawValue>> {
@@ -175,7 +175,7 @@ impl TracingApiServer for Chain {
             });
             Ok(to_raw_value(&traces.collect::<interlane_tracing::Result<Vec<_>>>()?))
         });
-        reserve_answer(traces.await.and_then(|json| Ok(json?)))
+        reserve_response(traces.await.and_then(|json| Ok(json?)))
     }
 
     async fn trace_call(
@@ -197,7 +197,7 @@ impl TracingApiServer for Chain {
                     tracer.trace_call(&mut state.start_simulation(&call, &registry)?, &call)
                 })??)
             });
-            return reserve_answer(trace.await);
+            return reserve_response(trace.await);
         };
         let (call, block) = (convert_request(&request, self.id())?, self.find_traced_block(id).await?);
         let trace = self.replay_block(block.header, tracer.limits(), move |simulator| {
@@ -210,7 +210,7 @@ impl TracingApiServer for Chain {
             overrides.iter().try_for_each(|overrides| simulator.apply_overrides(overrides))?;
             tracer.trace_call(simulator, &call)
         });
-        reserve_answer(trace.await)
+        reserve_response(trace.await)
     }
 
     async fn create_access_list(
@@ -257,7 +257,7 @@ impl TracingApiServer for Chain {
             });
             Ok(to_raw_value(&blocks??)?)
         });
-        reserve_answer(blocks.await)
+        reserve_response(blocks.await)
     }
 
     async fn trace_hop(&self, hash: B256) -> RpcResult<Option<Hop>> {

@@ -26,7 +26,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// How long calls wait for a channel's first outcomes, even past their own timeout.
 const FIRST_FETCH_TIMEOUT: Duration = Duration::from_millis(1_500);
 /// An older answer of the destination does not show that a message is still undecided. A ready node lags no more.
-const MAX_ANSWER_AGE: Duration = Duration::from_secs(3);
+const MAX_RESPONSE_AGE: Duration = Duration::from_secs(3);
 /// A larger step of the counter, which a corrupt destination chooses freely, wakes all waiters instead of each nonce's.
 const MAX_WOKEN_NONCES: u64 = 4_096;
 const PROOF_TIMEOUT: Duration = Duration::from_millis(500);
@@ -79,7 +79,7 @@ impl RemoteChannel {
 
     /// Returns whether the destination has recently confirmed that it has decided no message beyond the known outcomes.
     pub(super) fn is_current(&self) -> bool {
-        self.confirmed_at.lock().is_some_and(|time| time.elapsed() < MAX_ANSWER_AGE)
+        self.confirmed_at.lock().is_some_and(|time| time.elapsed() < MAX_RESPONSE_AGE)
     }
 
     /// Only the channel's task calls this.
@@ -211,10 +211,11 @@ mod tests {
     #[test]
     fn replayed_outcomes_are_ignored_once_they_are_old() {
         run_cluster(async |mut cluster| {
-            let first_answer = Mutex::new(None);
-            cluster.networks[VERIFIERS[0]].intercept_responses::<GetOutcomes>(Direction::Outgoing, move |_, answer| {
-                Some(first_answer.lock().get_or_insert(answer).clone())
-            });
+            let first_response = Mutex::new(None);
+            cluster.networks[VERIFIERS[0]]
+                .intercept_responses::<GetOutcomes>(Direction::Outgoing, move |_, response| {
+                    Some(first_response.lock().get_or_insert(response).clone())
+                });
             for (nonce, expected) in [(0, [Some(1), Some(1)]), (1, [None, Some(2)])] {
                 execute_message(&mut cluster, nonce).await;
                 cluster.sleep_ms(2_000).await;

@@ -31,15 +31,15 @@ enum Attempt<T> {
 
 impl Endpoints {
     /// Returns the results of `count` endpoints, or of at least one if the others fail.
-    pub async fn fetch_answers<T, F>(&self, count: usize, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
+    pub async fn fetch_responses<T, F>(&self, count: usize, request: impl Fn(HttpClient) -> F) -> Reply<Vec<T>>
     where
         F: Future<Output = Reply<T>>,
     {
-        self.fetch_complete_answers(count, |_| true, request).await
+        self.fetch_complete_responses(count, |_| true, request).await
     }
 
-    /// Like [`Self::fetch_answers`], but a result that `is_complete` rejects is returned without counting.
-    pub async fn fetch_complete_answers<T, F>(
+    /// Like [`Self::fetch_responses`], but a result that `is_complete` rejects is returned without counting.
+    pub async fn fetch_complete_responses<T, F>(
         &self,
         count: usize,
         is_complete: impl Fn(&T) -> bool,
@@ -49,12 +49,12 @@ impl Endpoints {
         F: Future<Output = Reply<T>>,
     {
         let count_missing =
-            |replies: &[Reply<T>]| match replies.iter().flatten().filter(|answer| is_complete(answer)).count() {
+            |replies: &[Reply<T>]| match replies.iter().flatten().filter(|response| is_complete(response)).count() {
                 _ if self.is_refused_by_majority(replies) => 0,
-                answer_count => count.saturating_sub(answer_count),
+                response_count => count.saturating_sub(response_count),
             };
-        let decide = |answers: Vec<T>, errors| {
-            if answers.is_empty() { self.select_error(errors) } else { Attempt::Decided(Ok(answers)) }
+        let decide = |responses: Vec<T>, errors| {
+            if responses.is_empty() { self.select_error(errors) } else { Attempt::Decided(Ok(responses)) }
         };
         self.query_with_retries(request, count_missing, |_| false, decide).await
     }
@@ -112,10 +112,10 @@ impl Endpoints {
             [first, second] => usize::from(first != second),
             _ => 0,
         };
-        let decide = |answers: Vec<T>, errors: Vec<ClientError>| {
+        let decide = |responses: Vec<T>, errors: Vec<ClientError>| {
             let refusal_count = errors.iter().filter(|error| is_refusal(error)).count();
-            if answers.len() >= refusal_count.clamp(1, 2) {
-                Attempt::Decided(Ok(answers))
+            if responses.len() >= refusal_count.clamp(1, 2) {
+                Attempt::Decided(Ok(responses))
             } else {
                 self.select_error(errors)
             }
@@ -124,7 +124,7 @@ impl Endpoints {
     }
 
     /// Returns the unproved result that two endpoints agree on, or that of the only one that answers.
-    pub async fn fetch_agreed_answer<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
+    pub async fn fetch_agreed_response<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
     where
         F: Future<Output = Reply<T>>,
     {
@@ -149,7 +149,7 @@ impl Endpoints {
 
     /// Returns the unproved result that two endpoints agree on, or that of the only one that does not fail. An endpoint
     /// whose result is `None` lags, and is asked again. After `MAX_LAG` it counts as failed.
-    pub async fn find_agreed_answer<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
+    pub async fn find_agreed_response<T: PartialEq, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<T>
     where
         F: Future<Output = Reply<Option<T>>>,
     {
@@ -158,13 +158,13 @@ impl Endpoints {
             if find_repeated(&votes).is_some() { 0 } else { 2 - votes.len().min(1) }
         };
         let start = Instant::now();
-        let decide = |answers: Vec<Option<T>>, mut errors: Vec<ClientError>| {
-            let answer_count = answers.len();
-            let is_lag_excluded = answer_count == 1 || start.elapsed() >= MAX_LAG;
-            let mut votes = Vec::from_iter(answers.into_iter().flatten());
+        let decide = |responses: Vec<Option<T>>, mut errors: Vec<ClientError>| {
+            let response_count = responses.len();
+            let is_lag_excluded = response_count == 1 || start.elapsed() >= MAX_LAG;
+            let mut votes = Vec::from_iter(responses.into_iter().flatten());
             match find_repeated(&votes).or((is_lag_excluded && votes.len() == 1).then_some(0)) {
                 Some(index) => Attempt::Decided(Ok(votes.swap_remove(index))),
-                None if answer_count == 0 => Attempt::Decided(Err(errors.swap_remove(0))),
+                None if response_count == 0 => Attempt::Decided(Err(errors.swap_remove(0))),
                 None => Attempt::Undecided(ClientError::Unavailable("no two endpoints give the same answer".into())),
             }
         };
@@ -175,15 +175,15 @@ impl Endpoints {
 
     /// Returns the first result of `request` that is not `None`, because a node can falsely deny knowing something.
     /// `None` may rest on one endpoint if the others fail, so it means "not yet".
-    pub async fn find_answer<T, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Option<T>>
+    pub async fn find_response<T, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Option<T>>
     where
         F: Future<Output = Reply<Option<T>>>,
     {
         self.search_endpoints(request, 1).await
     }
 
-    /// Like [`Self::find_answer`], but `None` needs two endpoints if there are two, so it may be shown as a denial.
-    pub async fn find_answer_or_deny<T, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Option<T>>
+    /// Like [`Self::find_response`], but `None` needs two endpoints if there are two, so it may be shown as a denial.
+    pub async fn find_response_or_deny<T, F>(&self, request: impl Fn(HttpClient) -> F) -> Reply<Option<T>>
     where
         F: Future<Output = Reply<Option<T>>>,
     {
@@ -207,12 +207,12 @@ impl Endpoints {
             0 => 1,
             denial_count => self.get_majority().saturating_sub(denial_count),
         };
-        let decide = |answers: Vec<Option<T>>, mut errors: Vec<ClientError>| {
-            let denial_count = answers.len();
+        let decide = |responses: Vec<Option<T>>, mut errors: Vec<ClientError>| {
+            let denial_count = responses.len();
             let refusal_count = errors.iter().filter(|error| matches!(error, ClientError::Refused { .. })).count();
-            let answer = answers.into_iter().flatten().next();
-            if answer.is_some() || denial_count >= refusal_count.clamp(min_denials, 2) {
-                return Attempt::Decided(Ok(answer));
+            let response = responses.into_iter().flatten().next();
+            if response.is_some() || denial_count >= refusal_count.clamp(min_denials, 2) {
+                return Attempt::Decided(Ok(response));
             } else if errors.is_empty() {
                 errors.push(ClientError::Unavailable("only one endpoint answers, and it knows nothing".into()));
             }
@@ -233,11 +233,11 @@ impl Endpoints {
         F: Future<Output = Reply<T>>,
     {
         let attempt_query = || async {
-            let (mut answers, mut errors) = (Vec::new(), Vec::new());
+            let (mut responses, mut errors) = (Vec::new(), Vec::new());
             for reply in self.collect_replies(&request, &count_missing, &is_disputed).await {
-                reply.map_or_else(|error| errors.push(error), |answer| answers.push(answer));
+                reply.map_or_else(|error| errors.push(error), |response| responses.push(response));
             }
-            decide(answers, errors)
+            decide(responses, errors)
         };
         repeat_attempts(attempt_query).await
     }
