@@ -69,7 +69,7 @@ pub fn assemble_genesis(args: GenesisArgs) -> anyhow::Result<()> {
     }
     if topology.governors.is_empty() {
         eprintln!(
-            "warning: the topology has no governors, so no rollup, asset, key, address or fee can ever be changed"
+            "warning: the topology has no governors, so no rollup or asset can ever be added, and no fee changed"
         );
     }
     let (network_path, now_ms) = (args.output_dir.join("network.json"), get_unix_time_ms());

@@ -48,13 +48,21 @@ impl HistoryArgs {
             policy.archive_threshold = u16::try_from(policy.archivers.len()).unwrap_or(u16::MAX);
         }
         policy.archive_threshold = self.archive_threshold.unwrap_or(policy.archive_threshold);
-        println!("{}", describe_policy(&policy));
         Ok(policy)
     }
 }
 
+/// Describes the policy that a draft sets, if it differs from the `previous` one.
+pub fn describe_drafted_policy(previous: &HistoryPolicy, drafted: &HistoryPolicy) -> Option<String> {
+    (drafted != previous).then(|| format!("With this change, the network would keep {}.", describe_policy(drafted)))
+}
+
+fn format_duration(duration_ms: u64) -> String {
+    let text = humantime::format_duration(Duration::from_millis(duration_ms)).to_string();
+    ["year", "month", "day"].into_iter().fold(text, |text, unit| text.replace(unit, &format!(" {unit}")))
+}
+
 fn describe_policy(policy: &HistoryPolicy) -> String {
-    let format_duration = |duration_ms| humantime::format_duration(Duration::from_millis(duration_ms));
     let retention = policy
         .retention_ms
         .map_or("all history".into(), |duration_ms| format!("{} of history", format_duration(duration_ms)));
@@ -62,10 +70,7 @@ fn describe_policy(policy: &HistoryPolicy) -> String {
         0 => "no archive".into(),
         archiver_count => format!("pruning waits for {} of {archiver_count} archivers", policy.archive_threshold),
     };
-    format!(
-        "The network keeps {retention}, with snapshots every {}; {archive}.",
-        format_duration(policy.snapshot_interval_ms)
-    )
+    format!("{retention}, with snapshots every {}; {archive}", format_duration(policy.snapshot_interval_ms))
 }
 
 /// Describes the policy of `registry`, and the floor of its finalized `header`.
@@ -74,7 +79,11 @@ pub fn describe_history(registry: &Registry, header: &Header) -> String {
         return "Validators and storage nodes prune nothing until rules version 4 is active and has a retention."
             .into();
     }
-    format!("{} The floor is at base height {}.", describe_policy(&registry.rules.history), header.get_floor_height())
+    format!(
+        "The network keeps {}. The floor is at base height {}.",
+        describe_policy(&registry.rules.history),
+        header.get_floor_height()
+    )
 }
 
 /// Names the chains of `registry` whose first snapshot the floor of `table` waits for, if there are any.
@@ -82,4 +91,18 @@ pub fn describe_awaited_chains(registry: &Registry, table: &HistoryTable) -> Opt
     let awaited = registry.iter_chains().filter(|&(index, _)| table.awaits_snapshot(index));
     let names = Vec::from_iter(awaited.map(|(_, spec)| format!("{:?}", spec.name)));
     (!names.is_empty()).then(|| format!("The floor waits for the first snapshot of {}.", names.join(", ")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_draft_states_only_a_changed_policy() {
+        let previous = HistoryPolicy::default();
+        let drafted = HistoryPolicy { retention_ms: Some(7 * 86_400_000), ..previous.clone() };
+        let text = describe_drafted_policy(&previous, &drafted).unwrap();
+        assert!(text.starts_with("With this change, the network would keep 7 days of history, with"), "{text}");
+        assert_eq!(describe_drafted_policy(&drafted, &drafted), None);
+    }
 }

@@ -123,6 +123,10 @@ async fn draft_operation(
     let changed =
         preview_change(genesis, header.header(), &registry, &change).context("the operation was not drafted")?;
     membership::describe_unnamed_nodes(&drafted_registry, &changed).for_each(|description| println!("{description}"));
+    if let Some(description) = history::describe_drafted_policy(&drafted_registry.rules.history, &changed.rules.history)
+    {
+        println!("{description}");
+    }
     println!("{} holds change {} with {operation_count} operations.", path.display(), change.sequence);
     Ok(files::write_json(path, &ApprovedChange { change, signatures: Vec::new() })?)
 }

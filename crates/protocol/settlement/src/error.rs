@@ -104,8 +104,9 @@ pub enum SettlementError {
     #[error("rollup {0} is not frozen")]
     NotFrozen(ChainId),
     #[error(
-        "new verifiers of a frozen rollup, abandoning its history, and new validators or storage nodes, also need the signatures of f+1 \
-         validators, and an immediate change of members those of 2f+1: {0}"
+        "new verifiers of a frozen rollup, abandoning its history, new validators or storage nodes, \
+         and consensus parameters (set-consensus) also need the signatures of f+1 validators, \
+         and an immediate change of members those of 2f+1: {0}"
     )]
     ValidatorApproval(SignatureError),
     #[error("the operation needs rules version {0}, which the network has not activated")]
