@@ -33,7 +33,7 @@ The delay is the number of insertions before the reads. One run on a loaded mach
 | `quick_cache` with its defaults | 0 | **86%** | **84%** |
 | **`quick_cache` with `hot_allocation(0.5)`** | 0 | 0 | 0 |
 
-By default 97% of that cache is for entries that have been read, which here are the useless ones. The plain replacement would have passed every test, and doubled the signature checks under load. The third row is in use, with a test.
+By default 97% of that cache is for entries that have been read, which here are the useless ones. The plain replacement would have passed every test, and nearly doubled the signature checks under load. The third row is in use, with a test.
 
 `Generations` and `DuplicateFilter` stay, because they are not caches. Nothing can recompute a dropped transaction's cause, so the newest records must all remain.
 The filter must forget a transaction after 700 ms, or its resubmission is dropped, and not before.
@@ -44,9 +44,14 @@ Its modules had cycles because four files had two jobs each. `node` assembled th
 `chain` held both the tracker that every service reads and the driver that calls them, and the servers sat beside the services. The layers are now `context`, `tracker`, the services,
 `chain`, `node`, and then `server` and `tasks`. `ChainProgress` has a file each for its blocks, base feed, unchecked commitments, readiness and checkpoints.
 
+## Names
+
+A list of the 2,770 words in the source's identifiers found more than reading did. Most were forms of `answer`, which is now `response`; others were `machine` for the EVM, `rival`, `rest` for a cooldown, and `finding`.
+`ClientError::NonceTaken` keeps its field `rival`, which is public. Test names and comments still say "answer". Apart from tests' setup, the longest repeated text is 20 lines of two SIMD kernels, which stay.
+
 ## Settings
 
-Every setting of a node file was traced to its use. Two have none, `rollup.snapshot_interval_ms` and `sequencer.upload_before_finality`, and stay only so that released files load. The others are limits, intervals or addresses, apart from these switches.
+A search found a reader for each setting of a node file. Two have no effect, `rollup.snapshot_interval_ms` and `sequencer.upload_before_finality`, and stay only so that released files load. The others are limits, intervals or addresses, apart from these switches.
 
 | Off by default | Gains | Why it is off |
 |---|---|---|
