@@ -9,7 +9,7 @@ and read the code since 639ee01 against the specifications and libraries that it
 |---|---|
 | Altered snapshots | A sleep had given each snapshot a second source. Without it, a node whose only source lied tried no other offer, and replayed everything. On a pruned network the replay fails, and the next attempt ranks that source last, so the node did recover. Now each failed peer is replaced at once by another, and three tests cover the cases |
 | The pause at the memory budget | It counted blocks. Measuring the states showed a second step: under a budget of 8.4 MB, the node paused at 8.8, and went on to 10.9 (26.0 without a budget). Its next input had left the live window, and the replay executed 17 blocks before its first check. It now checks first. The new test allows 1.25 times a budget of 4 MiB, and measures 1.16 |
-| The signing window after a stall | **The old bound of 7,100 unfinished payments fails, with 16,439.** It described the first design. The window now follows the finalized rate, and the model's chain, which has no limit, finalizes 23,000 a second while it catches up. The successor bounds the whole run at three capacities: 7,100 at the arrival rate, 10,650 at 1.5 times that, and 16,500 without a limit |
+| The signing window after a stall | **The old bound of 7,100 unfinished payments fails, with 16,439.** It described the first design. The window now follows the finalized rate, and the model's chain, which has no limit, finalizes 23,000 a second while it catches up. The successor bounds the whole run at three capacities: 7,100 at the arrival rate, 10,650 at 1.5 times that, and 16,500 without a limit. A second model accepted it, since no fixed bound can hold for a window that is proportional to that rate |
 
 ## Checksummed logs
 

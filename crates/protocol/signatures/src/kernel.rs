@@ -7,7 +7,8 @@ use alloy_primitives::{B256, Signature, U256};
 use crate::SignerHint;
 
 /// With `avx512`, the process runs as on a CPU without AVX-512 IFMA. With any other value but an empty one or `0`, it
-/// uses only libraries.
+/// uses only libraries. It is unset because both are slower: set it to test or time those paths, or to rule out the
+/// vector code as the cause of a fault (`journal/decisions/checked-simd.md`).
 pub const DISABLE_SIMD_VARIABLE: &str = "INTERLANE_DISABLE_SIMD";
 
 /// The affine coordinates of a point, and its scalar.
