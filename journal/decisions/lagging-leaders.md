@@ -67,3 +67,33 @@ A term that starts within two terms of the slowdown still costs one timeout, as 
 The simulator charges nothing for CPU, so it lags by a chosen delay. Does a real validator that is short of CPU lag steadily enough to be skipped in its first term, and is the p99 among 40 then below 1,600 ms?
 And do the [checkpoints after a registry change](validator-traffic.md#the-two-causes-of-over-200-kb) stop?
 One machine cannot run 40 validators at 20 blocks a second. The smallest cluster gives each three cores, and carries a third of the reference rate on 9 rollup hosts: 62 machines with 191 cores.
+
+## On real processes
+
+Each figure is one audited run of a build without LTO. Every operation was served, and every audit was clean.
+
+**Forty validators on separate machines**, at 10,000 tx/s from batching clients, with 1.2 million wallets and the usual 90 deposits a second. The hosts withheld 0.05 cores from the mean validator, against 0.27 in the earlier run. It cost 21 core-hours.
+
+| p99, ms | Measured | Required |
+|---|---|---|
+| Healthy, with a handover | 1,161 | 1,400 |
+| One validator paused for 100 ms of each 125 | 1,368 | 1,600 |
+| That one, and another dead | 1,355 | |
+
+**This meets the bound at a third of the load, but does not confirm the new rule.** With less to do, the paused validator kept voting, with 30 syncs a second instead of 0.2. It proposed 10 and 12 blocks in its two terms before 38 others skipped it, which fits the older rule.
+The run at 30,000 tx/s, in which it stopped voting, was not repeated. For that state the evidence is the simulator's, and the next pair.
+
+**Seven validators on one machine**, `three-regions.toml` at 9,000 tx/s with 400,000 wallets, on 16 cores whose neighbours were busy. From 30 s on, one validator got 30% of the CPU that it had used (`limit_cpu`).
+
+| p99, ms | `afae30b1` | With the rule |
+|---|---|---|
+| Healthy | 1,085 | 1,074 |
+| With the slow validator | 1,612 | 1,488 |
+| Seconds above 1,600, of 30 | 6 | 2, at the fault's start |
+
+In the other seconds the new build's p99 was about 50 ms higher, which one pair does not separate from the choice of the validator.
+
+A model's review ran pauses of 400 ms in each 450 together with a kill, at a load average of 250. Its first run finalized nothing for 36 s, with 0.26 cores for the validators; two more, beside the old build, behaved like that build. The cause is not proven.
+The same faults on the 16 reserved cores gave no stall: no second had under 4,471 finalized transactions of 9,000. The p99 was 1,848 ms with both faults, for which there is no bound.
+
+45 seeds of the simulation passed with the first threshold, 30 of them from the only family with terms. The final threshold passed the consensus and simulation suites.

@@ -87,5 +87,34 @@ One more run, with batching clients and a clean audit, started a new epoch with 
 | Between those blocks' timestamps | 227 | |
 | **p99 with the slow validator: its first 25 s; the next 27 s** | **1,798; 1,612** | 1,600 |
 
-**A slow validator misses the bound, and costs more than a dead one.** It kept voting, so it counted as active, but it proposed nothing. Each of its terms began with a timeout of about 450 ms, and the judge of slow leaders ignores a term's first views.
-Counting such a timeout against the leader would help from its second term on. With 40 validators a term recurs every 32 s, so the first one alone sets the p99 of its window. Neither that nor a shorter first timeout was built.
+**In this run a slow validator missed the bound, and cost more than a dead one.** Each of its terms began with a timeout of about 450 ms. I first wrote that it kept voting; it only passed certificates on.
+[Such a leader is now skipped](lagging-leaders.md), and that entry has the later runs.
+
+### The gap at a handover
+
+**Across regions it can exceed 200 ms.** The 227 ms above prove nothing, since two proposers' clocks set those timestamps, and the validators' clocks differed by up to 50 ms. The intervals between commits come from each validator's monotonic clock.
+They were at most 188 ms in that run. In a second handover among 40, 11 validators measured 221 to 229 ms, 28 measured 171 to 195, and one 50; the timestamps were 226 apart. The p99 of those 28 s was 1,161 ms.
+
+Within an epoch, blocks are pipelined. The first block of a new one is proposed only once the last is final, and then needs its own three crossings: the proposal, and two rounds of votes.
+With 14, 13 and 13 validators, counting only distance, those take 80 to 130 ms. The regions also learn of the old epoch's end up to 50 ms apart, which gives up to 180.
+The rest is the new engine's start, three groups of syncs, and the wait for the slowest of exactly 27; I did not time those apart. Removing the gap needs votes on a handover that is not yet final, which changes the rules.
+
+## Seven validators at the reference load
+
+On 32 cores, `three-regions.toml` [passed healthy and with a dead validator](region-latency.md#results). On 16 it does not fit: the run used 15.1 cores, even the delaying proxies were up to 77 ms late, and the p99 was 3,754 ms healthy and 3,264 with one dead. That decides nothing.
+At 9,000 tx/s those cores gave 1,074 ms healthy and 1,488 with a slow validator.
+
+## What stays missed
+
+| Must or goal | Measured | What stands in the way |
+|---|---|---|
+| At most 200 ms at a handover | 48 to 52 in one region; up to 229 in three | [Three crossings without pipelining](#the-gap-at-a-handover) |
+| 1,600 ms with a slow validator among 40 | 1,368 at 10,000 tx/s | Not run again at 30,000, where it was 1,798 before [the fix](lagging-leaders.md) |
+| At most 200 kB for each block | 199 to 205 over 32 s at the one validator that admits every ledger transaction; up to 229 in the 32 s of a registry change | [69 kB of ledger transactions, whose routing would let users avoid fees](validator-traffic.md#the-two-causes-of-over-200-kb) |
+| p50 of 870 ms, p99 of 1,050 | 1,069 and 1,300; at a third of the load with little steal, about 1,020 and 1,161 | Even with free CPU and syncs, the simulator's p50 is 879. Of the 277 ms over the limit, 66 wait for the storage certificate, and 118 for proposers in other regions |
+| p99 of 1,500 ms with 13 dead | 1,631 | Every survivor's vote is needed, and each dead term costs a round trip: blocks come every 59.6 ms, and a payment waits for about 20 |
+| 60 kB for each block | 102; 80 at a third of the load | Feeds 43, blocks 31, votes and certificates 19. Votes and blocks alone leave 10 kB for the feeds of about 100 followers |
+| 10 ms of CPU for each block | 27; 22 at a third of the load | Ed25519 takes 5.8 and the kernel 9. Both grow with the 78 votes that a validator sends and receives for a block, so it needs aggregated signatures and relayed votes |
+| p99 within 20% while every validator is replaced | 582 against 579 ms with four in one region. Not run with 40 | Two single handovers among 40, without new keys, gave 1,225 and 1,161 ms. In the second, the worst 2 s of one client had 1,252, where most had 1,060 to 1,135. Forty replacements 8 s apart need 40 further machines and about 50 core-hours, which the budget did not have |
+| A shorter block time | Not built | [The rules state durations in blocks](shorter-block-time.md), and 169 lines read the block time |
+| HALT-19 | Open | [A restart by certificate dropped a final block in 6 of 55 cases](../bugs/HALT-19-restore-without-vote-marks.md) |

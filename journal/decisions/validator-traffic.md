@@ -85,6 +85,7 @@ The runs' counters by method, in windows of 32 s so that each has one term of ev
 
 **Checkpoints, fixed.** A validator that stores no batches asked all 40 validators for a checkpoint every 5 s, to learn whether it has joined a storage group, and named the genesis registry as the one it had. So from the first registry change on, every answer held the whole registry of 35 kB, for good.
 That grows with the square of the validators. Now it asks one validator and names its newest registry, and asks all only after a change, or once a minute. A model's review added that minute: the query is a race, which a near liar can always win.
+On 40 machines at 10,000 tx/s, checkpoints were then 1.2 kB a block after a change, and 2.9 in a window with the query of all. The highest validator sent 131 to 138 kB, of which 70 were ledger transactions; at that load its feeds and blocks are smaller.
 The burst at a change stays: every node asks every validator for the new registry once, which was 8.5 MB for each validator, and the feeds carry it too. With two terms in its window, one validator sent 229 kB a block then.
 
 **Ledger transactions, not fixed.** They are 90 deposits a second of about 390 bytes, sent once to each of 39 validators. None was sent twice. The runner gives a chain's whole load to one client, and so to one endpoint; spread over three, they would be 23 kB each.
