@@ -48,8 +48,10 @@ struct RecordedResponse {
 /// What a release reported before its nodes were killed.
 #[derive(Default, Serialize, Deserialize)]
 struct Recording {
-    /// Answers that need only the newest state.
+    /// Responses that need only the newest state. The released archives fix both keys.
+    #[serde(rename = "state_answers")]
     state_responses: Vec<RecordedResponse>,
+    #[serde(rename = "history_answers")]
     history_responses: Vec<RecordedResponse>,
     /// Unrelayed messages of the first rollup, each with the outcome that it must reach.
     unresolved_messages: Vec<(MessageId, Status)>,
