@@ -87,7 +87,7 @@ Ten idle vCPUs without IFMA held 32,000 tx/s for 20 s at a p99 of 742 ms, and 36
 | | `14c33a34` | 18,445, or 58% | 3.8 million | 4,175; 4,389; 3,756 | Unfinished |
 
 So the prototype gains for clients that opt in, in this one pair, which came after the decision. They never meet the limit on nonces. The gain therefore comes from the other changes, which were not measured apart: the inline iterators,
-the demotion by CPU time, the executor of large messages, throttling from 250 ms while no core is idle, or offloading. The next step is to take the first four alone, with the priorities of the table above, and to repeat the pair.
+the demotion by CPU time, the executor of large messages, throttling from 250 ms while no core is idle, or offloading. The next step is to take the first four alone, with the priorities of the table above, and to repeat the pair. [That was done](contended-scheduling.md), and [the refusals' loops](refusals-with-idle-cores.md) were examined.
 
 ## What stands in the way of the goals
 

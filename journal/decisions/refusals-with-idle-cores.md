@@ -52,23 +52,34 @@ In runs that ended 12 s earlier, `afae30b1` served 66 and 71%, and `740ea1ca` 72
 **The other rollups were no better off in this surge, and probably worse.** Three runs of `afae30b1` gave them 3,334 to 4,946 ms, and five later ones 3,603 to 17,076. The later nodes admit more, and their verifiers, which host every rollup, fall further behind.
 [Earlier throttling](contended-scheduling.md) removes that, at a cost elsewhere.
 
-`refused-overload.toml --rate-scale 0.75 --time-scale 0.5`, on ten of those vCPUs, ending 2 s after the load. The scale assumes a capacity of 33,750 tx/s, which was not measured on them.
+`refused-overload.toml --rate-scale 0.75 --time-scale 0.5`, on ten of those vCPUs, ending 2 s after the load. The scale assumes a capacity of 33,750 tx/s, which is too high: two runs of 45 s at 33,750 and 28,000 had p99s of 2,373 and 3,544 ms, each from a few slow seconds.
 
 | Variant | Finalized tx/s | Unanswered | p99 (ms): other rollups; inbound; new senders |
 |---|---|---|---|
 | The first two loops removed, with inline iterators and early throttling | 23,800 | 2.5 million | 1,939; 1,956; unfinished |
 | That, and an operator never refuses for waste | 17,900 | 3.8 million | 2,095; 2,342; 2,713 |
 | All three removed, with early throttling | 26,800 | 4,264 | 1,867; 2,206; 1,716 |
-| **All three removed** | **31,800** | **1,202** | 4,787; 5,042; 1,128 |
+| **All three removed** | 31,800 | 1,202 | 4,787; 5,042; 1,128 |
+| The same at a scale of 0.7, with another seed and a full drain | 17,800 | 282,660 | 2,650; 2,991; 1,644 |
 
-So the withdrawals, each of which first holds its batch for 250 ms, were the likely cause of the timeouts that [two](overload-by-client.md) [entries](flood-admission.md) had blamed on priorities.
+So the withdrawals, each of which first holds its batch for 250 ms, probably caused most of the timeouts that [two](overload-by-client.md) [entries](flood-admission.md) had blamed on priorities. No gain in the rate is shown.
+In the last run the ten cores were 0 to 1% idle, and the nodes refused 9.2 million submissions. It served every operation, the slowest after 127 s, which is the clients' sixth retry.
+
+### The hour, again
+
+With `16f70aa8` on separate machines, the backlog was gone 85 s after the surge, against 170 s. The busiest operator refused only 6,000 submissions as `client_backlog`, with 0.9 to 1.5 of its 6 cores idle.
+But its rollup's rate fell from 28,000 to 14,000 tx/s for 25 s, and the slowest operation took 92 s. Its verifiers get the clients' retries. They had 0.1 to 0.4 of 4 cores idle, pooled 500,000 transactions,
+and refused up to 44,000 a second as `admission_queue_full` and 25,000 as `predecessor_refused`. So the third loop remains behind a full admission queue, and checks of retries still take the verifiers' time from execution.
 
 ## Wrong guesses
 
 - That the idle-core condition was the whole cure. Its first run served 96%, but that build also throttled early, and its repeat served 86%.
 - That an operator which never refuses for waste ends the loop by construction. It refused nothing, but 772,000 requests were repeated on another endpoint, and the verifiers refused those.
+- That 31,800 tx/s in `refused-overload.toml` was a gain. The next run gave 17,800.
 - That `predecessor_refused` was harmless because it ends 5 s after the last refusal. It causes the next one.
 
 ## Open
+
+The withdrawals behind a full admission queue are a documented promise, so they were left. Ending them for an address with over 1,024 waiting transactions is the next experiment.
 
 A node without an idle core still refuses the retry for which thousands of its gapped transactions wait, because it does not know the sender before the check. A test that is expected to fail shows that, as KNOWN-14.

@@ -70,7 +70,10 @@ The busiest operator must park 43,000 wallets at 24,000 payments/s, and has 18,5
 
 The first version stopped accepting whenever payments were late, and **deadlocked on 32 idle cores**: the busiest rollup finalized 2,000 payments a second with a quarter of the machine idle.
 Repeated SYNs arrive in any order, so a busy sender's lowest nonce waited outside, while its later ones filled the table with receipt requests of 8 s. Now only held wallets and payments without a gap justify the wait.
-A sender that assigns its own nonces can still fill the table in that way, and the node then refuses as before. The wait also ends after 20 s, and does not start beside a client with an eighth of the table.
+A sender that assigns its own nonces can still fill the table in that way, and the node then refuses as before. The wait also ends after 5 s, and does not start beside a client with an eighth of the table.
+
+That limit was 20 s in the results below, which exceeds viem's timeout of 10 s. One pair at 10,800 payments/s on 16 vCPUs, with 8,000 connections allowed, showed no cost of 5 s. Ten seconds after a pause of the sequencers,
+the p99 was 636 against 654 ms, and after one of the operator 743 against 1,178. Whether either run reached its limit was not recorded. A client whose SYNs are dropped, or that is then held before it signs, can still wait for over 10 s.
 
 ## Results
 
