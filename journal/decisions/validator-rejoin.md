@@ -95,4 +95,4 @@ It is safe under the forced rejoin's own condition, that every survivor is corre
 The second test finalizes a view at one survivor, which then stays silent, and forces two validators beside a third that voted to nullify it. No nullification forms, and the entry survives. With the suppression removed, all three send a nullification of the final view, and both tests fail.
 
 It was not removed. The library gives a vote to its tally before any hook of ours, and the first test's log resumes only through that certificate.
-The cost: the builder counts as one faulty validator in those views. So f lying survivors can fork the log even if a correct one has told the truth. The manual promised more, and now requires that all survivors are correct.
+The cost: the builder counts as one faulty validator in those views. So f lying survivors can fork the log even if a correct one has told the truth. A third test, which is expected to fail (KNOWN-15), gets a nullification of a final view with one liar among four. The manual promised more, and now requires that all survivors are correct.

@@ -1,17 +1,21 @@
 //! After a forced rejoin, a replica sends no vote up to the survivors' highest certificate, but simplex counts those votes
-//! in the certificates that it builds. `journal/decisions/validator-rejoin.md` shows why that is safe.
+//! in the certificates that it builds. `journal/decisions/validator-rejoin.md` shows why that is safe
+//! only while every survivor is correct.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use commonware_codec::{Decode, DecodeExt};
+use bytes::Bytes;
+use commonware_codec::{Decode, DecodeExt, Encode};
 use commonware_consensus::Viewable;
 use commonware_consensus::simplex::scheme::ed25519::Scheme;
 use commonware_consensus::simplex::types::{self, Attributable};
+use commonware_consensus::types::{Epoch, Round, View};
 use commonware_cryptography::sha256::Digest;
+use commonware_utils::ordered::Set;
 use interlane_network::Direction;
-use interlane_primitives::{LogCertificate, codec, get_proposer_index};
+use interlane_primitives::{Header, LogCertificate, codec, get_proposer_index};
 use interlane_runtime::simulation::Simulation;
 use interlane_wire::log::{ConsensusMessage, GetHighestCertificate};
 use parking_lot::Mutex;
@@ -24,6 +28,7 @@ type Certificate = types::Certificate<Scheme, Digest>;
 
 /// The survivor that has the highest certificate.
 const INFORMED_REPLICA: usize = 1;
+const LYING_REPLICA: usize = 2;
 
 /// The replicas that have sent each kind of message about one view.
 #[derive(Default)]
@@ -32,7 +37,7 @@ struct Senders {
     of_nullifications: BTreeSet<usize>,
 }
 
-fn decode_certificate(bytes: &bytes::Bytes) -> Certificate {
+fn decode_certificate(bytes: &Bytes) -> Certificate {
     Certificate::decode_cfg(bytes.clone(), &HOSTS.len()).unwrap()
 }
 
@@ -59,7 +64,8 @@ async fn halt_log(cluster: &Cluster, is_delivered: fn(&Vote, usize) -> bool) -> 
 }
 
 /// Wipes the `forced` replicas and restarts all. [`INFORMED_REPLICA`] answers queries, but sends nothing in consensus.
-async fn force_rejoin(cluster: &mut Cluster, forced: &[usize], view: u64) -> Senders {
+/// With `false_vote`, [`LYING_REPLICA`] sends that in place of each consensus message.
+async fn force_rejoin(cluster: &mut Cluster, forced: &[usize], view: u64, false_vote: Option<Bytes>) -> Senders {
     HOSTS.iter().for_each(|host| cluster.simulation.kill_process(host));
     for &replica in forced {
         cluster.simulation.wipe_disk(HOSTS[replica]);
@@ -70,8 +76,9 @@ async fn force_rejoin(cluster: &mut Cluster, forced: &[usize], view: u64) -> Sen
     let senders = Arc::new(Mutex::new(Senders::default()));
     for replica in 0..HOSTS.len() {
         cluster.start_replica(replica).await;
-        let senders = senders.clone();
+        let (senders, false_vote) = (senders.clone(), false_vote.clone().filter(|_| replica == LYING_REPLICA));
         cluster.networks[&replica].intercept_requests(Direction::Outgoing, move |_, message: ConsensusMessage| {
+            let message = false_vote.clone().map_or(message, ConsensusMessage::Vote);
             match &message {
                 _ if replica == INFORMED_REPLICA => return None,
                 ConsensusMessage::Vote(bytes) if Vote::decode(bytes.clone()).unwrap().view().get() == view => {
@@ -92,6 +99,21 @@ async fn force_rejoin(cluster: &mut Cluster, forced: &[usize], view: u64) -> Sen
     std::mem::take(&mut senders.lock())
 }
 
+/// Halts the log in a view whose finalization only [`INFORMED_REPLICA`] has, and returns that view and its entry's header.
+async fn halt_log_in_final_view(cluster: &Cluster) -> (u64, Header) {
+    // Replica 3 votes to nullify the view, and the others to finalize it.
+    let is_delivered = |vote: &Vote, replica| match vote {
+        Vote::Notarize(_) => replica != 3,
+        Vote::Finalize(_) => replica == INFORMED_REPLICA,
+        Vote::Nullify(_) => false,
+    };
+    let view = halt_log(cluster, is_delivered).await;
+    let log = &cluster.logs[&INFORMED_REPLICA];
+    let (committed, certificate) = log.find_certified_entry(log.get_tip_index()).await.unwrap();
+    assert_eq!(codec::decode::<LogCertificate>(&certificate).unwrap().view, view);
+    (view, committed.header.clone())
+}
+
 #[test]
 fn a_suppressed_vote_completes_the_nullification_of_a_view_that_is_not_final() {
     Simulation::run(24, |simulation| async move {
@@ -103,7 +125,7 @@ fn a_suppressed_vote_completes_the_nullification_of_a_view_that_is_not_final() {
             is_proposal || replica == INFORMED_REPLICA
         };
         let view = halt_log(&cluster, is_delivered).await;
-        let senders = force_rejoin(&mut cluster, &[0], view).await;
+        let senders = force_rejoin(&mut cluster, &[0], view, None).await;
         assert_eq!(senders.of_votes, [2, 3].into());
         assert!(senders.of_nullifications.contains(&0));
         cluster.wait_for_agreement().await;
@@ -114,18 +136,27 @@ fn a_suppressed_vote_completes_the_nullification_of_a_view_that_is_not_final() {
 fn suppressed_votes_do_not_nullify_a_final_view() {
     Simulation::run(25, |simulation| async move {
         let mut cluster = Cluster::start(simulation).await;
-        // Replica 3 votes to nullify the view, and the others to finalize it.
-        let is_delivered = |vote: &Vote, replica| match vote {
-            Vote::Notarize(_) => replica != 3,
-            Vote::Finalize(_) => replica == INFORMED_REPLICA,
-            Vote::Nullify(_) => false,
-        };
-        let view = halt_log(&cluster, is_delivered).await;
-        let log = &cluster.logs[&INFORMED_REPLICA];
-        let (committed, certificate) = log.find_certified_entry(log.get_tip_index()).await.unwrap();
-        assert_eq!(codec::decode::<LogCertificate>(&certificate).unwrap().view, view);
-        let senders = force_rejoin(&mut cluster, &[0, 2], view).await;
+        let (view, committed) = halt_log_in_final_view(&cluster).await;
+        let senders = force_rejoin(&mut cluster, &[0, 2], view, None).await;
         assert_eq!((senders.of_votes, senders.of_nullifications), ([3].into(), [].into()));
-        assert_survives_restart(&mut cluster, &committed.header).await;
+        assert_survives_restart(&mut cluster, &committed).await;
+    });
+}
+
+// Expected to fail: KNOWN-15 in docs/known-issues.md.
+#[test]
+#[should_panic(expected = "KNOWN-15")]
+fn one_lying_survivor_and_a_suppressed_vote_do_not_nullify_a_final_view() {
+    Simulation::run(26, |simulation| async move {
+        let mut cluster = Cluster::start(simulation).await;
+        let (view, _) = halt_log_in_final_view(&cluster).await;
+        let liar = &cluster.networks[&LYING_REPLICA];
+        let keys = Set::from_iter_dedup(cluster.list_validators().iter().map(|id| id.to_public_key().unwrap()));
+        let scheme = Scheme::signer(liar.network_id().0.as_slice(), keys, liar.key().as_private_key().clone()).unwrap();
+        let vote = types::Nullify::sign::<Digest>(&scheme, Round::new(Epoch::zero(), View::new(view))).unwrap();
+        let senders = force_rejoin(&mut cluster, &[0], view, Some(Vote::Nullify(vote).encode())).await;
+        // Replica 0 sends no vote in the view, so it has learned of the finalization from the informed replica.
+        assert_eq!(senders.of_votes, [LYING_REPLICA, 3].into());
+        assert!(senders.of_nullifications.is_empty(), "KNOWN-15: view {view} has a finalization and a nullification");
     });
 }
