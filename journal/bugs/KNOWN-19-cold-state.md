@@ -7,10 +7,9 @@ interlane-bench run workloads/growing-state.toml --rate-scale 0.5 --report repor
     --set hardware.state_memory_mib=256 --set hardware.state_page_cache=false
 ```
 
-A fifth of it passed on an idle machine, unaudited. The whole failed beside another workload on the same disk, and a quarter [failed beside a test run](../decisions/state-in-nodes.md#where-the-time-goes-without-the-page-cache).
+Its first two minutes hold. Then [the nodes exhaust the reads of their one disk](../decisions/final-measurements.md#without-the-page-cache): each verifier needs 1.3 for a transaction, and the disk serves about 70,000 a second.
 
-With the default settings, [one full run](../decisions/time-budget-state-on-disk.md#ten-minutes-of-a-growing-state) kept the rate, but missed its p99 because of 50 slow seconds. Another failed beside the run above.
-[The node's entry](../decisions/state-in-nodes.md#the-growing-state-again) has the figures.
+With the default settings, two full runs kept the rate but missed their p99, with [1,378](../decisions/time-budget-state-on-disk.md#ten-minutes-of-a-growing-state) and [1,126 ms](../decisions/final-measurements.md#a-growing-state). The cause of that is not established.
 
 **Fixed:** a node that was behind held three times `rollup.state_memory_bytes`. It now [waits for its checkpoints](../decisions/state-in-nodes.md#waiting-at-the-memory-limit), which
 `a_node_whose_checkpoints_are_late_pauses_execution_at_its_memory_budget` tests.

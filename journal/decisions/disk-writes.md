@@ -100,6 +100,8 @@ under locks that hashing needs, so we suspect a priority inversion. It was remov
 The last run had no control and no trace, and the two runs after it on that machine failed too. It also includes 30 other commits. So it can be a slow host, one of those commits, or the random phase. At 18,000 tx/s that build
 takes less CPU than `639ee01` ([state-in-nodes.md](state-in-nodes.md#the-cost-at-the-reference-load)).
 
+**That possible regression did not recur.** At 81,000 tx/s for 29 s, in three alternating unaudited pairs, the code of `c2379b15` had p99s of 658, 653 and 682 ms, against 2,121, 718 and 840 for `b91e7d29`. Those runs end before the disk's stall.
+
 ### What stands in the way of a higher rate
 
 At 102,000 tx/s neither the disk nor the sum of the cores is the limit. The mean admission took 30 and 48 ms instead of 13, and execution 26 and 46 instead of 6. After 2 s of backlog the clients retry, and the verifiers then admit

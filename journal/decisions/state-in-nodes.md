@@ -160,7 +160,7 @@ The same run of the final variant went on with a stall of finality for 12 s, and
 | 55 s after its backlog had drained | 99 to 106 | 433 to 714 |
 
 The states return to their limit within seconds. Resident memory does not return to its first value, but to within the [stated budget](../../docs/reference/storage.md#memory-budget) of the limit and 500 MiB of caches, or, on one
-verifier, 86 MiB above it. We did not find what holds that. Blocks that are not final exceed the limit by design, because only finality can store them.
+verifier, 86 MiB above it. [It ends about a minute after the overload](final-measurements.md#memory-after-an-overload). Blocks that are not final exceed the limit by design, because only finality can store them.
 
 ### The cost at the reference load
 
@@ -183,7 +183,7 @@ On 32 idle Zen 3 vCPUs, one run each. "Cold" is `--rate-scale 0.5` with 256 MiB 
 | The defaults, the full 600 s | **Failed.** It was minutes behind at the end, and was stopped |
 
 Running both at once was a mistake, made to save time: it shows neither a pass nor a defect. The cold nodes read 133 GiB from the shared disk, and that machine had just failed
-[another run](disk-writes.md#result) for an unknown reason. Each must be run alone. In the short run the p99 rose from 570 to 660 ms as the state outgrew the cache, so the full one may fail alone too.
+[another run](disk-writes.md#result) for an unknown reason. Each must be run alone. In the short run the p99 rose from 570 to 660 ms as the state outgrew the cache, so the full one may fail alone too. [Both did](final-measurements.md#a-growing-state).
 
 ### The goals
 
