@@ -80,3 +80,8 @@ writeback of the build. The tests in virtual time now run first, and those on re
 
 Restoring the signing window's test, so that it times every read again, exposed a race that it had always had: a window that is only just full has room again when a read without a payment expires.
 It now overfills the window before it expects a held call.
+
+The promise check later waited 90 s for the exit of a node whose ports were closed. Process ids end at 32,768 here and threads take them too, so the id had probably been reused.
+Three TypeScript tests, among them the one of payments after pruning, waited for an exit in the same way. Its failed stage had taken 25 s longer than usual, which fits such a timeout. They now compare the process's command line.
+
+A renaming of identifiers also changed two keys of the upgrade tests' recordings, which CI caught. A comparison of all serialized names and string literals found no other.

@@ -2,7 +2,7 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { existsSync, writeFileSync } from "node:fs";
+import { writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, test, type TestContext } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -16,6 +16,7 @@ import {
   runProgram,
   sendWithShortDeadline,
   startDevnet,
+  waitForExit,
   waitUntil,
 } from "./support/devnet.js";
 import { startExplorer } from "./support/explorer.js";
@@ -76,7 +77,7 @@ function killNodes(...names: string[]) {
   nodes.forEach(({ pid }) => process.kill(pid, "SIGKILL"));
   return async () => {
     for (const node of nodes) {
-      await waitUntil("the exit", () => !existsSync(`/proc/${node.pid}`));
+      await waitForExit(node);
       // The devnet stops the new processes too.
       const child = spawn(node.command[0], node.command.slice(1), { stdio: "ignore" });
       child.unref();

@@ -2,12 +2,11 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import { existsSync } from "node:fs";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { encodeFunctionData, erc20Abi, getContractAddress, zeroAddress, type Address } from "viem";
 import { gatewayAbi, gatewayAddress } from "../src/index.js";
-import { startDevnet, waitUntil } from "./support/devnet.js";
+import { startDevnet, waitForExit, waitUntil } from "./support/devnet.js";
 import { createWallet, waitForSuccess } from "./support/wallet.js";
 
 /** Every call adds 1 to storage slot 0. */
@@ -65,7 +64,7 @@ test("every block's state reads as it did when it was the latest, also after a r
 
   const operator = network.nodes.find(({ name }) => name === "operator-0")!;
   process.kill(operator.pid, "SIGKILL");
-  await waitUntil("the exit", () => !existsSync(`/proc/${operator.pid}`));
+  await waitForExit(operator);
   // The devnet stops the new process too.
   spawn(operator.command[0], operator.command.slice(1), { stdio: "ignore" }).unref();
   await waitUntil("readiness", async () => (await fetch(`${operator.metricsUrl}/ready`).catch(() => null))?.ok);

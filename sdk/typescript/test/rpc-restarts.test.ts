@@ -2,22 +2,13 @@
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
-import {
-  existsSync,
-  lstatSync,
-  mkdirSync,
-  readdirSync,
-  readFileSync,
-  renameSync,
-  rmdirSync,
-  symlinkSync,
-} from "node:fs";
+import { lstatSync, mkdirSync, readdirSync, readFileSync, renameSync, rmdirSync, symlinkSync } from "node:fs";
 import { join } from "node:path";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { encodeFunctionData, erc20Abi, keccak256, zeroHash } from "viem";
 import { generatePrivateKey, privateKeyToAccount } from "viem/accounts";
-import { repositoryRoot, startDevnet, waitUntil } from "./support/devnet.js";
+import { repositoryRoot, startDevnet, waitForExit, waitUntil } from "./support/devnet.js";
 import { assertError, createRequest, getResult, openSubscription, postJson } from "./support/rpc.js";
 
 const { directory, network, signalRole } = await startDevnet(
@@ -32,7 +23,7 @@ const fetchReadiness = () => fetch(`${operator.metricsUrl}/ready`).catch(() => n
 /** The devnet stops the new process too. */
 async function restartOperator(signal: NodeJS.Signals = "SIGKILL") {
   process.kill(operator.pid, signal);
-  await waitUntil("the exit", () => !existsSync(`/proc/${operator.pid}`));
+  await waitForExit(operator);
   const child = spawn(operator.command[0], operator.command.slice(1), { stdio: "ignore" });
   child.unref();
   operator.pid = child.pid!;

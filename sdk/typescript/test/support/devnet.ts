@@ -52,6 +52,19 @@ export function sendWithShortDeadline<T>(send: (deadlineMs: number) => Promise<T
   });
 }
 
+/** Waits until the signalled `node` is gone. Any new process or thread can take its id, but has another command line. */
+export function waitForExit({ pid, command }: DevnetFile["nodes"][number]) {
+  return waitUntil("the exit", () => {
+    try {
+      // It is empty while a process exits.
+      const commandLine = readFileSync(`/proc/${pid}/cmdline`, "utf8");
+      return commandLine !== "" && !commandLine.includes(command.at(-1)!);
+    } catch {
+      return true;
+    }
+  });
+}
+
 function bindPort(port: number): Promise<Server | undefined> {
   return new Promise((resolve) => {
     const server = createServer().on("error", () => resolve(undefined));
