@@ -13,7 +13,16 @@ import type { Genesis } from "../../src/network.js";
 import type { Action, Endpoint } from "./record.js";
 import type { Recorder } from "./recorder.js";
 
-export type Node = { name: string; role: string; pid: number; dataDir: string; command: string[]; metricsUrl: string };
+export type Node = {
+  name: string;
+  role: string;
+  pid: number;
+  /** Of the process, in clock ticks since the boot. */
+  startTime?: string;
+  dataDir: string;
+  command: string[];
+  metricsUrl: string;
+};
 export type Disk = "current" | "empty" | "old";
 type Chain = { chainId: number; rpcUrls: string[] };
 type NetworkFile = {
@@ -40,7 +49,16 @@ function readThreadStates(pid: number): string[] {
 
 export const getMetricsPort = ({ metricsUrl }: Node) => Number(new URL(metricsUrl).port);
 
-const isRunning = ({ pid }: Node) => readThreadStates(pid).length > 0;
+function readStartTime(pid: number): string | undefined {
+  try {
+    return readFileSync(`/proc/${pid}/stat`, "utf8").split(") ")[1].split(" ")[19];
+  } catch {
+    return undefined;
+  }
+}
+
+/** Any new process or thread can take the id of a node that has exited. */
+const isRunning = ({ pid, startTime }: Node) => readStartTime(pid) === startTime && readThreadStates(pid).length > 0;
 
 export const isReady = ({ metricsUrl }: Node) =>
   fetch(`${metricsUrl}/ready`, { signal: AbortSignal.timeout(2_000) })
@@ -49,7 +67,9 @@ export const isReady = ({ metricsUrl }: Node) =>
 
 /** Returns the value of each series of the metric `name`, and none if the node does not answer. */
 export async function readMetrics({ metricsUrl }: Node, name: string): Promise<number[]> {
-  const text = await fetch(`${metricsUrl}/metrics`, { signal: AbortSignal.timeout(4_000) })
+  const text = await fetch(`${metricsUrl}/metrics`, {
+    signal: AbortSignal.timeout(4_000),
+  })
     .then((response) => response.text())
     .catch(() => "");
   return [...text.matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, "gm"))].map((match) => Number(match[1]));
@@ -57,7 +77,9 @@ export async function readMetrics({ metricsUrl }: Node, name: string): Promise<n
 
 function spawnLogged([program, ...commandArguments]: string[], logPath: string) {
   const log = openSync(logPath, "a");
-  const child = spawn(program, commandArguments, { stdio: ["ignore", log, log] });
+  const child = spawn(program, commandArguments, {
+    stdio: ["ignore", log, log],
+  });
   closeSync(log);
   return child;
 }
@@ -99,6 +121,7 @@ export class Cluster {
       network.nodes.find(({ command }) =>
         readFileSync(command.at(-1)!, "utf8").includes(`rpc = "${new URL(url).host}"`),
       )!;
+    for (const node of network.nodes) node.startTime = readStartTime(node.pid);
     this.chainIds = chains.map(({ chainId }) => chainId);
     this.endpoints = chains.flatMap(({ chainId, rpcUrls }) =>
       rpcUrls.map((url) => ({ node: findNode(url).name, chainId, url })),
@@ -151,7 +174,10 @@ export class Cluster {
 
   /** A node that restarts itself keeps its process id, so only its log shows the loss of its pool. */
   private recordLogEvents(node: Node) {
-    const cursor = this.logCursors.get(node.name) ?? { byteCount: 0, eventCount: 0 };
+    const cursor = this.logCursors.get(node.name) ?? {
+      byteCount: 0,
+      eventCount: 0,
+    };
     const byteCount = statSync(this.getLogPath(node)).size;
     if (byteCount === cursor.byteCount) return;
     const lines = readFileSync(this.getLogPath(node), "utf8").match(LOG_EVENT_PATTERN) ?? [];
@@ -221,6 +247,7 @@ export class Cluster {
     this.recorder.addEvent("start", node.name);
     if (disk !== "current" || !this.hasDurablePools) this.recordPoolLoss(node.name);
     node.pid = spawnLogged(node.command, this.getLogPath(node)).pid!;
+    node.startTime = readStartTime(node.pid);
   }
 
   signalNode(node: Node, action: Action, signal: NodeJS.Signals) {
