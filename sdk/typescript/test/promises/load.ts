@@ -8,6 +8,8 @@ import {
   getContractAddress,
   hexToBytes,
   keccak256,
+  parseTransaction,
+  toFunctionSelector,
   toHex,
   zeroAddress,
   type Hex,
@@ -35,6 +37,7 @@ const LOW_BIDDER_INDEX = FIRST_BIDDER_INDEX + 4;
 const REFERENCE_PAYER_INDEX = LOW_BIDDER_INDEX + 1;
 const SPONSOR_INDEX = REFERENCE_PAYER_INDEX + 1;
 export const TREASURY_INDEX = SPONSOR_INDEX + 1;
+const FORCE_TRANSACTION_SELECTOR = toFunctionSelector("forceTransaction(uint64,bytes)");
 /** The regular fee cap, as a multiple of the minimum base fee. No scenario raises a price that far. */
 const FEE_CAP_FACTOR = 16n;
 /** A batch that is accepted within this time is ordered, unless the chain is overloaded (`docs/reference/rpc.md`). */
@@ -452,6 +455,14 @@ export class Load {
     return !isOrdered && (!acceptor || acceptor.poolLossCount !== this.cluster.countPoolLosses(acceptor.endpoint));
   }
 
+  /** A pool drops a transaction that forces an item into a frozen rollup, and its sender must send it again. */
+  private async checkForFreezeDrop(endpoint: Endpoint, submission: Submission) {
+    const [raw] = submission.variants;
+    const { result } = await this.recorder.sendRequest(endpoint, "interlane_getTransactionStatus", keccak256(raw));
+    if (result?.reason === "chainStopped" && parseTransaction(raw).data?.startsWith(FORCE_TRANSACTION_SELECTOR))
+      submission.acceptor = undefined;
+  }
+
   private async waitForReceipts(chainId: number, submissions: Submission[], random: Random) {
     for (const submission of submissions) await this.waitForReceipt(chainId, submission, random);
   }
@@ -462,7 +473,7 @@ export class Load {
       if (this.needsSubmission(submission)) await this.submitTransaction(endpoint, submission);
       const hashes = submission.variants.map((raw) => keccak256(raw));
       if (submission.acceptor && random.drawBoolean(30))
-        void this.recorder.sendRequest(submission.acceptor.endpoint, "interlane_getTransactionStatus", hashes[0]);
+        void this.checkForFreezeDrop(submission.acceptor.endpoint, submission);
       // A node holds the request for an unknown hash, and a freeze leaves over a hundred refused variants.
       const exchanges = await Promise.all(
         hashes.map((hash) => this.recorder.sendRequest(endpoint, "eth_getTransactionReceipt", hash)),
