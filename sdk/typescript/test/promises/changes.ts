@@ -40,8 +40,24 @@ async function applyChange(cluster: Cluster, operation: string, cosigners: Node[
   cluster.recorder.addEvent("change", operation);
 }
 
-function waitForScheduledChanges(cluster: Cluster, subject: string) {
-  return cluster.recorder.waitUntil(subject, async () => {
+/** Runs `runTask` before each poll. Records a timeout unless each `MAX_AWAITED_BLOCKS` blocks become final in time. */
+async function waitForHeight(cluster: Cluster, targetHeight: number, runTask: () => Promise<unknown>) {
+  for (let height = await readFinalizedHeight(cluster); height < targetHeight;) {
+    const nextHeight = Math.min(targetHeight, height + MAX_AWAITED_BLOCKS);
+    const hasReachedHeight = async () => {
+      await runTask();
+      return (height = await readFinalizedHeight(cluster)) >= nextHeight;
+    };
+    if (!(await cluster.recorder.waitUntil(`base block ${nextHeight}`, hasReachedHeight))) break;
+  }
+}
+
+/** The notice is a count of blocks, so the last timeout starts `MAX_AWAITED_BLOCKS` blocks before its end. */
+async function waitForScheduledChanges(cluster: Cluster, subject: string) {
+  if ((await readRegistry(cluster)).scheduled.length === 0) return;
+  const dueHeight = (await readFinalizedHeight(cluster)) + cluster.network.genesis.parameters.verifierChangeDelay;
+  await waitForHeight(cluster, dueHeight - MAX_AWAITED_BLOCKS, () => sleep(1_000));
+  await cluster.recorder.waitUntil(subject, async () => {
     await sleep(1_000);
     return (await readRegistry(cluster)).scheduled.length === 0;
   });
@@ -248,14 +264,7 @@ export async function replaceMember(
   const findPendingChange = async () => (await readRegistry(cluster)).rules.membership.pending[0];
   // A storage group's next change is due two certificate lifetimes after its last, which can exceed one timeout.
   const dueHeight = await recordNotices(cluster, heightBefore, isImmediate);
-  for (let height = await readFinalizedHeight(cluster); height < dueHeight;) {
-    const nextHeight = Math.min(dueHeight, height + MAX_AWAITED_BLOCKS);
-    const hasReachedHeight = async () => {
-      await injectFault(true);
-      return (height = await readFinalizedHeight(cluster)) >= nextHeight;
-    };
-    if (!(await cluster.recorder.waitUntil(`base block ${nextHeight}`, hasReachedHeight))) break;
-  }
+  await waitForHeight(cluster, dueHeight, () => injectFault(true));
   await cluster.recorder.waitUntil(`the replacement of ${oldNode.name}`, async () => {
     const isPending = (await findPendingChange()) !== undefined;
     await injectFault(isPending);

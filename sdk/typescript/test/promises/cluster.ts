@@ -26,7 +26,7 @@ export type Node = {
 export type Disk = "current" | "empty" | "old";
 type Chain = { chainId: number; rpcUrls: string[] };
 type NetworkFile = {
-  genesis: Genesis;
+  genesis: Genesis & { parameters: { verifierChangeDelay: number } };
   base: Chain;
   rollups: Chain[];
   assets: { address: Hex }[];
@@ -67,9 +67,7 @@ export const isReady = ({ metricsUrl }: Node) =>
 
 /** Returns the value of each series of the metric `name`, and none if the node does not answer. */
 export async function readMetrics({ metricsUrl }: Node, name: string): Promise<number[]> {
-  const text = await fetch(`${metricsUrl}/metrics`, {
-    signal: AbortSignal.timeout(4_000),
-  })
+  const text = await fetch(`${metricsUrl}/metrics`, { signal: AbortSignal.timeout(4_000) })
     .then((response) => response.text())
     .catch(() => "");
   return [...text.matchAll(new RegExp(`^${name}\\b.* (\\S+)$`, "gm"))].map((match) => Number(match[1]));
@@ -77,9 +75,7 @@ export async function readMetrics({ metricsUrl }: Node, name: string): Promise<n
 
 function spawnLogged([program, ...commandArguments]: string[], logPath: string) {
   const log = openSync(logPath, "a");
-  const child = spawn(program, commandArguments, {
-    stdio: ["ignore", log, log],
-  });
+  const child = spawn(program, commandArguments, { stdio: ["ignore", log, log] });
   closeSync(log);
   return child;
 }
@@ -174,10 +170,7 @@ export class Cluster {
 
   /** A node that restarts itself keeps its process id, so only its log shows the loss of its pool. */
   private recordLogEvents(node: Node) {
-    const cursor = this.logCursors.get(node.name) ?? {
-      byteCount: 0,
-      eventCount: 0,
-    };
+    const cursor = this.logCursors.get(node.name) ?? { byteCount: 0, eventCount: 0 };
     const byteCount = statSync(this.getLogPath(node)).size;
     if (byteCount === cursor.byteCount) return;
     const lines = readFileSync(this.getLogPath(node), "utf8").match(LOG_EVENT_PATTERN) ?? [];
