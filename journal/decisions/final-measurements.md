@@ -34,6 +34,36 @@ An earlier series on another machine gave `639ee01` 586, 582 and 583 ms on 11.95
 
 The goal of 6 cores is missed. [The profile](transaction-cost.md#result) is flat, and without IFMA signatures are 29% of it.
 
+## The highest rate
+
+`lanvale.toml` with `--rate-scale`, for 60 s, in three alternating pairs without IFMA. Only the runs of `f389fed7` at 73,500 tx/s were audited. **1.25 times the rate of `639ee01` is missed.**
+
+| Version | Offered tx/s | Cross-rollup p99, ms | Cores |
+|---|---|---|---|
+| `639ee01` | 73,500 | **2,924**, 690, 715 | 24.2, 22.0, 22.1 |
+| `f389fed7` | 73,500 | 641, 612, 637 | 19.9, 19.4, 19.4 |
+| `f389fed7`, once | 91,900 | **2,037**, with everything finalized | 23.7 |
+
+The new version holds 73,500 in all three runs, and the old one in two; the host withheld 0.3 cores in the other. No rate between the two, or below them, was tried, so neither highest rate is known exactly.
+
+At 91,900 the first 20 s of load stayed at 817 ms, and 6 vCPUs remained free over the run. The stages that sync grew most: the mean certificate from 13 to 38 ms, inclusion from 39 to 53 and finality from 200 to 218, against execution from 5 to 9.
+That fits [the stalls of the shared disk](disk-writes.md#two-causes), although this run had no trace of syncs. The goals of 200,000 tx/s, and of 120,000 for ten minutes, would also need more than 32 of these cores.
+
+### Both budgets
+
+Medians in µs for each transaction, by the runner's count. The lower bounds are counted for a faster CPU with IFMA.
+
+| Budget | `639ee01` | Now | Lower bound | Goal |
+|---|---|---|---|---|
+| All nodes at 73,500 tx/s | 301 | 264 | 67 | 134 |
+| Of that, operators | 127 | 115 | | |
+| Verifiers | 129 | 104 | | |
+| Validators with storage | 29 | 30 | | |
+| Sequencers and relayers | 17 | 16 | | |
+| Operators, for a wallet's payment | 655 | 427 | 190 | 250 |
+
+The profiles by component were not repeated. They, and the gains of single changes as far as those are known, are in [transaction-cost.md](transaction-cost.md) and [wallet-cpu.md](wallet-cpu.md).
+
 ## Wallets
 
 `lanvale.toml` in wallet mode at 18,000 payments/s for 20 s, unaudited, in the same three pairs. `46e1517d` has the runner's corrected order of nonces.
@@ -56,6 +86,21 @@ Five more runs of `46e1517d` followed on that machine, in this order. **Over the
 
 **Three runs collapsed to under a tenth of their rate, and stayed there.** The audit of the long one found no violation. A lack of CPU can have started that, but it does not explain a rate so low for five minutes, while the nodes and the generator used 21 cores.
 The rate equals that of [the deadlock of the connection table](wallet-recovery.md), which is the suspect. No counters were kept.
+
+**`f389fed7` then held 21,900 payments/s for five minutes at a p99 of 616 ms,** audited, on another machine whose host withheld nothing. No second exceeded 677 ms. The nodes took 14.7 cores, and the generator 4.6.
+That version has the later changes to overload, but was not tried on a machine that loses cores, so the collapse is not known to be fixed. The full 30,000 was not run for five minutes.
+
+## Overload
+
+One run each of `f389fed7`, without IFMA. The first two had `--rate-scale 0.71 --time-scale 0.6`, ten vCPUs for the nodes and no audit. They ended 2 s after the load, so their backlog did not drain.
+That scale assumes a capacity of 32,000 tx/s, which was not measured here, and which the first row shows to be too low.
+
+| Workload | Result | p99, ms |
+|---|---|---|
+| `sustained-overload.toml` | 39,862 tx/s, and no unanswered request | Other rollups **1,463**; inbound **1,520**; new senders 935; regular users **5,881** |
+| `refused-overload.toml` | **22,938 tx/s**, and no unanswered request | Other rollups **4,059**; inbound **5,717**; new senders **1,781**; regular users **17,900** |
+| `flood.toml --rate-scale 0.75`, audited | Passed | Other rollups 727; regular users 1,597; afterwards 575 |
+| `rush.toml --rate-scale 0.75`, audited | **Failed** | Other rollups **1,736**; the sale 1,834; afterwards **763** |
 
 ## A growing state
 
@@ -130,4 +175,7 @@ One audited run each, with a new seed. No audit found a violation.
 | `swaps.toml` | `afae30b1` | 32 | Passed, with 633 ms. That misses its goal of 625; `639ee01` once had 604 |
 | `long-stall.toml` | `16f70aa8` | 16 | Passed, with 12,086 ms after the stall, where the lower bound is 12,000. The nodes peaked at 34 GiB |
 | `status-flood.toml` | `16f70aa8` | 16 | **Failed** one check: local payments took 1,620 ms during the outage, against 1,500. The machine's other cores were busy. It was not repeated on 32 |
+| `reorg.toml` | `f389fed7` | 32 | Passed, with 31.9 s, where the lower bound is 24 |
+| `three-regions.toml`, with a validator paused for 100 of each 125 ms instead of a dead one | `f389fed7` | 32 | Passed, with 1,060 ms while healthy and 1,409 with the slow validator. Both latency goals are missed; the median is 952 ms |
+| `launch.toml` | `f389fed7` | 32 | **No result.** Our own timeout of 420 s ended it before its report, and its log was not kept |
 | `many-tokens.toml` | | | Not run |
