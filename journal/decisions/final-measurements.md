@@ -149,7 +149,7 @@ The goal of 30,000 tx/s needs twice those reads. The late restart took 164 s in 
 
 ## Memory after an overload
 
-[A verifier had stayed 86 MiB above its budget](state-in-nodes.md#waiting-at-the-memory-limit) of 628 MiB, 55 s after an overload. **That does not persist: we had stopped looking too early.**
+[A verifier had stayed 86 MiB above its budget](state-in-nodes.md#waiting-at-the-memory-limit) of 628 MiB, 55 s after an overload. **That excess does not persist: we had stopped looking too early.**
 The load of `growing-state.toml` ran at 7,500 tx/s with 128 MiB for states, and at 60,000 from 20 to 30 s. One unaudited run of `740ea1ca` on 16 vCPUs, with other options of jemalloc on each verifier. Anonymous memory, in MiB:
 
 | Seconds | Defaults | `dirty_decay_ms:0` | Also one arena, small slabs and no thread cache |
@@ -164,6 +164,8 @@ The load of `growing-state.toml` ran at 7,500 tx/s with 128 MiB for states, and 
 
 All three release memory at the same moment, about 60 s after the clients' last retries. That is the idle timeout of [the index of recent receipts](status-queries.md), which a lookup of a resent transaction starts.
 We infer that from the time alone. The index takes up to 256 MiB for each chain, and the stated budget had omitted it. Of what remains, 130 MiB are freed pages that the allocator has not yet returned, and 120 are its slabs and caches.
+
+This does not explain another case: in [the second hour](one-hour.md), the busiest operator kept 550 MiB more for 24 minutes after its surge.
 
 ## Other workloads
 

@@ -104,6 +104,8 @@ The rest is the new engine's start, three groups of syncs, and the wait for the 
 On 32 cores, `three-regions.toml` [passed healthy and with a dead validator](region-latency.md#results). On 16 it does not fit: the run used 15.1 cores, even the delaying proxies were up to 77 ms late, and the p99 was 3,754 ms healthy and 3,264 with one dead. That decides nothing.
 At 9,000 tx/s those cores gave 1,074 ms healthy and 1,488 with a slow validator.
 
+On 32 idle vCPUs at the full rate, one audited run of `f389fed7` passed, with 1,060 ms healthy and 1,409 while a validator was paused for 100 of each 125 ms. Its median of 952 ms misses the goal.
+
 ## What stays missed
 
 | Must or goal | Measured | What stands in the way |
