@@ -5,7 +5,7 @@
 Retention, certified snapshots, the archive, the continuous audit and validator changes were each tested alone, for minutes, on one machine.
 Do they hold together for an hour of the reference load, through faults? One machine cannot answer that: its nodes share a disk and a page cache, and it cannot drop one node's unsynced writes.
 
-A model ran and analysed it with the default build of `b91e7d29`. That run did not pass, and left three questions for a second one, on the same layout:
+A model ran and analysed it twice. The first run did not pass, and left three questions for the second:
 
 1. With synchronized clocks, does the safety check count no violation at all?
 2. Does the busiest rollup now serve the overload, after half an hour of state growth?
@@ -13,102 +13,188 @@ A model ran and analysed it with the default build of `b91e7d29`. That run did n
 
 ## Method
 
-`workloads/hour.toml` is the reference load, with 120,000 tx/s for 30 s at minute 34. It ran on 29 virtual servers of 2 to 6 cores, with three clients.
+`workloads/hour.toml` is the reference load, with 120,000 tx/s for 30 s at minute 34. It ran on 29 virtual servers of 2 to 6 cores (AMD EPYC with IFMA), with three clients. The second run had the new seed 5317.
 
 | Choice | Reason |
 |---|---|
 | A retention of 5 minutes, and a snapshot every 64 s | The floor moves about 50 times |
-| Three storage groups, four operators and nine verifiers | Each machine had 8 GiB for its data. The busiest rollup had a group, an operator and three verifiers to itself |
-| 512 MiB of state memory on each node, and 2 GiB on the audit | At the end, each verifier read 9,000 to 12,000 buckets a second from its files. **The page cache held those files**, so the disk's speed was not tested |
+| Three storage groups, four operators and nine verifiers | Each machine had 8 GiB for its data. The busiest rollup had a group, an operator and three verifiers to itself. A rehearsal of ten minutes showed that half as many could fill their disks |
+| 512 MiB of state memory on each node, and 2 GiB on the audit | At the end, a verifier read 9,000 to 12,000 buckets a second from its files. **The page cache held those files**, so the disk's speed was not tested |
 | The archiver and `audit --follow` on machines of their own | The archive was a directory, which a static HTTP server gave to the auditors |
 
-The runner could not do this: `prepare` dropped the topology's `[history]`, and its replay could not read an archive. Both were added first. A rehearsal of ten minutes,
-with a retention of 60 s and every fault, served all 18.6 million operations and had a clean audit. It showed that three verifiers and one storage group for 39 rollups could fill their disks, so we doubled them.
+The first run had the default build of `b91e7d29`. **The second had two builds.** It started on `740ea1ca`, and the loss of all power at minute 14 restarted every server on `16f70aa8`, which adds
+[the last change for overloads](refusals-with-idle-cores.md). So its first ten minutes are of the earlier build. Neither has the later changes, among them the skipped terms of a lagging leader and the sync of archived files.
 
-## Result
+## Results
 
-**The workload did not pass.** The overload left operations unserved, and the clocks drifted beyond what the safety check allows. We found no loss.
+The second run resolved every operation. Its final checks had not ended when this was written.
 
-| Question | Result |
+| | First run | Second run |
+|---|---|---|
+| Violations of the safety check | **1,038,352** | Not known yet |
+| Replayed transactions; compared balances and slots; messages, all resolved | 111.3; 45.6; 9.7 million | Not known yet |
+| The continuous audit | No violation | No violation. Its lag had a median of 1 s, and reached 15 s in the overload |
+| The p99 of the first and the last ten minutes (ms), with a limit of 1.1 for the ratio | 752 and 748 | Not known yet |
+| Served, with a limit of 99.9% | **99.886%** | Not known yet |
+| Admitted and never finalized | **1,315**, whose nonces the clients' own empty transactions had used | Not known yet |
+| Unresponsive endpoints | **One**, the removed validator | Not known yet |
+| The largest error of a clock (ms) | **144** | 1.1 |
+| Cores that all machines lost to the hypervisor, in the first and the last ten minutes | 14.7 and 10.2 | 1.4 and 1.4. The worst machine lost 1.1 for a minute |
+| The servers' busy cores, likewise | 26.3 and 29.0 | 21.7 and 25.6 |
+| The checks' duration; the runner's peak memory | 35 minutes; 7.6 GiB | Not known yet |
+
+The second run's lower latency is no gain of the code: its machines lost a tenth as many cores.
+
+### The clocks
+
+The first run's five examples were blocks "reported as final" 1 to 3 ms too early, while the validators' clocks were 78 to 144 ms ahead of the first client's. The check allows 100.
+That runner counted early reports together with lost results, so its count could not show that the clocks caused them all.
+
+| Option | Verdict |
 |---|---|
-| Was anything final lost? | None was found. The runner replayed all 111.3 million transactions from the archive. All 45.6 million balances and slots agreed with what the clients were told, and so did a sample on 164 endpoints. All 9.7 million messages were resolved. The continuous audit found no violation |
-| The safety check | **Failed, with 1,038,352 violations.** The five examples are blocks "reported as final" 1 to 3 ms too early, at about minute 28. The validators' clocks were 78 to 144 ms ahead of the first client's at minute 41, and the check allows 100 |
-| The p99 of the first and the last ten minutes | **752 and 748 ms**, a ratio of 0.99 against a limit of 1.1 |
-| Served | **99.886%, against 99.9%.** Clients gave up 126,785 operations after 126 s, and 14 more reverted. Every unserved one was scheduled within 43 s, at the end of the overload or just after it |
-| Admitted and never finalized | **1,315.** In each case the client's own empty transaction had used the nonce |
-| Unresponsive endpoints | One, the removed validator |
-| The runner's memory | At most 2.3 GiB during the load, and 7.6 GiB during the check, whose replay holds the states. The check took 35 minutes |
+| Allow more than 100 ms | No. It would hide a report that is two blocks early |
+| Set the clocks every ten minutes, as in the first run | Failed. A client uses the monotonic clock, which ignores a step, and the machines' frequencies differ by up to 50 ppm, or 180 ms an hour |
+| Let the runner use the wall clock | A step would then count as latency |
+| **Run chrony, with the first client as the reference** | Chosen. It corrects the frequency, which the monotonic clock follows too. Of 26,597 offsets, 99% were under 0.1 ms |
 
-That runner counted early reports together with lost results, so **the count cannot show that all of them come from the clocks.** A lost transaction would also have changed a balance, which is counted apart, and none differed. The same symptom in
-[shorter runs](twenty-four-machines.md#mistakes) ended once the clocks were set. The two counts are now separate, and the hour should be repeated with synchronized clocks.
+### The runner
 
-The ratio of the p99s flatters the run. The first minute, with the first snapshots, had 850 ms, and all machines together lost 14.7 cores to the hypervisor in the first ten minutes and 10.2 in the last. The best minutes of
-the two were 651 and 646 ms, and the servers' busy cores rose from 26.3 to 29.0.
+- It failed the first run for the stopped validator too. It now skips the endpoint of a genesis validator that the newest epoch lacks, and says so in a note. Stopping a member still fails the run.
+- It computed the expected balances after the replay, for 11 minutes on 1.4 cores. A thread now does that during the replay, and keeps them on disk. Replaying during the load would need the other clients' records early, and was not built.
+- For the first run, `prepare` had to keep the topology's `[history]`, and the replay had to read an archive.
+
+## The time budget
+
+These are the second run's last ten minutes, at 30,000 tx/s.
+
+| Cross-rollup latency (ms) | p50 | p99 |
+|---|---|---|
+| Measured | Not known yet | Not known yet |
+| The workload's floor: two finality waits and two blocks | 500 | 500 |
+| Least on such hardware, [as estimated](time-budget-24-machines.md) | 539 | 564 |
+
+A payment passes the stages on each of its two chains. They are timed for each batch or block, and their p99s are bucket bounds.
+
+| Stage (ms) | Mean | p99 | Mean on the median machine | On the 90th percentile | On the worst |
+|---|---|---|---|---|---|
+| Admission, operators | 7.1 | 30 | 7.4 | 8.5 | 8.5 |
+| Batch, oldest transaction | 48 | 75 | 48 | 48 | 48 |
+| Storage certificate | 8.4 | 30 | 8.3 | 8.6 | 8.6 |
+| Slot | 5.9 | 15 | | | |
+| Execution, operators | 4.5 | 30 | 4.7 | 12 | 12 |
+| Execution, verifiers | 4.6 | 20 | 4.6 | 20 | 20 |
+| Attestation | 1.1 | 10 | 1.2 | 8.6 | 8.6 |
+| Inclusion, seen by verifiers | 41 | 75 | 41 | 42 | 42 |
+| Finality | 200 | 250 | 200 | 200 | 200 |
+| Relay, during finality | 3.6 | 20 | 3.6 | 4.2 | 4.2 |
+
+| The time of the 28 running servers, from `/proc/stat` | Cores of the mean server | µs for each transaction |
+|---|---|---|
+| Computing in user space | 0.60 | 557 |
+| The kernel: network, files and wake-ups | 0.32 | 296 |
+| Of those two, the network's tunnels | 0.10 | 93 |
+| Waiting for the hypervisor | 0.05 | 45 |
+| Waiting for the disk | 0.02 | 22 |
+| Idle | 2.47 | 2,302 |
+
+The verifiers took 255 µs, the operators 163, the storage nodes 89, the audit 72, the validators 46 and the others 33. Servers sent 5.2 kB and wrote 7.7 kB for each transaction.
+They mostly wait for the next block, so at this load the base layer's parameters set the latency.
+**The last were last for two reasons.** The worst means of execution and attestation are those of the busiest rollup, whose blocks are the largest. The operator with the worst p99s of admission and execution, 50 ms, lost 0.5 cores to its hypervisor.
 
 ## Faults
 
-The last column is the highest p99 of any client's 2 s in that minute. Without a fault it was 700 to 1,040 ms.
+Each cell has the first run and then the second. The last column is the highest p99 of any client's 2 s in that minute. Without a fault it was 700 to 1,040 ms in the first run, and 620 to 890 in the second.
 
-| Minute | Event | Ready after (s) | Worst p99 (ms) |
+| Event | Minute | Ready after (s) | Worst p99 (ms) |
 |---|---|---|---|
-| 10 | Power loss: the busiest operator | 3 | 1,757 |
-| 12 | Power loss: a validator, with the leading sequencer and a storage node | 4 | 1,418 |
-| 18 | **Power loss: all 29 servers at once** | 2 to 6 | 7,060 |
-| 20, 22, 28 | Empty disk: a verifier of the busiest rollup; an operator; another verifier | 4; 6; 7 | 705 to 946 |
-| 24 | Empty disk: a validator, with a sequencer and a storage node | 21 | 946 |
-| 26 | Empty disk: a storage node | 69 | 1,436 |
-| 30 to 31 | A validator is replaced, and stopped | | 703 |
-| 34 | **120,000 tx/s for 30 s** | | **126,736**, two minutes later |
-| 39 to 49 | A restart of each of the 28 hosts, 20 s apart | 2 to 6 | 1,460 |
+| Power loss: the busiest operator | 10; 11 | 3; 5 | 1,757; 1,399 |
+| Power loss: a validator, with the leading sequencer and a storage node | 12; 12 | 4; 4 | 1,418; 1,015 |
+| **Power loss: all 29 servers at once** | 18; 14 | 2 to 6; 2 to 12 | 7,060; 6,866 |
+| Empty disk: a verifier of the busiest rollup, an operator, another verifier | 20, 22, 28 | 4 to 7; 5 to 11 | 946; 670 |
+| Empty disk: a validator, with a sequencer and a storage node | 24 | 21; 17 | 946; 689 |
+| Empty disk: a storage node | 26 | 69; 60 | 1,436; 736 |
+| A validator is replaced, and stopped | 30 to 31 | | 703; 829 |
+| **120,000 tx/s for 30 s** | 34 | | **126,736; 92,448** |
+| A restart of each of the other 28 hosts | 39 to 49; 10 to 11 and 41 to 48 | 2 to 6; 1 to 12 | 1,460; 819 |
 
-**The overload collapsed the busiest rollup.** The client that sent only to small rollups kept a p99 under 1.7 s. The one that sent only to the busiest got 2,000 to 7,000 tx/s in several intervals, below its normal 10,000, while
-that rollup's operator used 3.6 of 6 cores. It refused 43,000 to 67,000 submissions a second as `client_backlog`. Then 400,000 operations waited on idle machines for 60 s, until the clients' backoff had passed. The backlog ended 170 s after the overload.
+**In the first run the overload collapsed the busiest rollup.** Its operator used 3.6 of 6 cores, and refused 43,000 to 67,000 submissions a second as `client_backlog`. Then 400,000 operations waited on idle machines for 60 s,
+until the clients' backoff had passed. The backlog ended 170 s after the overload, and clients gave up 126,785 operations. Two short runs with a young state did not collapse, and we wrongly took the first of them for a cure.
+[Three loops of refusals](refusals-with-idle-cores.md) were the cause.
 
-Two later runs repeated that overload on the same machines, after only 70 s of load, when the busiest rollup's state still fitted in memory. Both were audited, and **neither collapsed**:
+**In the second run it did not collapse, but it was slow.** The backlog ended 85 s after the overload, and the slowest payments took about 92 s of the 126 that a client allows. The client of the small rollups kept a p99 under 1.9 s.
 
-| Build | p90; p99; p99.9 of the four minutes (ms) | Retries |
-|---|---|---|
-| `b91e7d29`, with an experiment in which a late operator passes submissions to its verifiers | 841; 1,424; 2,459 | 14,000 |
-| A later commit with fewer writes in checkpoints, and without that experiment | 704; 1,408; 5,639 | 77,000 |
+| Seconds after the overload began | 10-20 | 20-30 | 30-40 | 40-50 | 60-70 | 100-110 |
+|---|---|---|---|---|---|---|
+| Sent by the client that has only the busiest rollup, a second | 41,200 | 41,200 | 29,700 | 10,400 | 10,700 | 10,500 |
+| Finalized | 19,500 | 13,000 | **7,100** | 11,600 | 20,300 | 28,600 |
+| The operator's idle cores, of 6 | 0.9 | 1.3 | 1.3 | 1.5 | 2.1 | 2.4 |
+| Its stolen cores | 0.4 | 0.3 | 0.3 | 0.6 | 0.3 | 0.1 |
+| Its pool at the end, in thousands | 498 | 850 | 1,043 | 1,013 | 753 | 86 |
+| The idle cores of the busiest verifier, of 4 | 0.3 | 0.1 | 0.2 | 0.2 | 0.8 | 1.1 |
+| Two verifiers' refusals a second: `admission_queue_full` | 0 | 28,300 | 59,200 | 1,800 | 0 | 0 |
+| `predecessor_refused` | 0 | 8,200 | 39,700 | 11,000 | 0 | 0 |
 
-We first took the first row for a cure, which the second refutes. The hour differed in its older state, and in the 0.9 and 1.0 cores that its operator and one verifier lost to the hypervisor. Which of the two caused the collapse is unknown.
-In the second run the audit wrote no file of changes, and a storage node with an empty disk was ready after 34 s.
+The operator refused only 6,000 submissions. Clients resend to the verifiers after 2 s, and those then had no idle core. The mean time to a commitment's inclusion rose from 31 to 297 ms, and the finalized rate fell to a quarter of its later one.
+So the retries probably cost the verifiers the CPU time that finality needs. That is read from these counters; no profile was taken, and larger verifiers were not tried.
 
 ## Memory and disks
 
+In the first run no node ran for over 31 minutes. In the second, one node of each role had its planned restart before the loss of all power, and then ran for 45 minutes.
+
 | Median resident MiB in minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 | Peak |
 |---|---|---|---|---|---|---|---|
-| Busiest operator | 954 | 1,031 | 1,096 | 1,309 | 1,045 | 1,084 | 1,948 |
-| Its verifier | 600 | 770 | 740 | 1,262 | 713 | 729 | 2,950 |
-| A verifier of a quarter of the load | 816 | 894 | 932 | 1,028 | 958 | 1,024 | 1,341 |
-| **Validator** | 256 | 301 | 356 | 371 | 389 | 415 | 465 |
-| Storage node | 260 | 346 | 515 | 399 | 486 | 380 | 1,172 |
-| Sequencer; relayer | 42; 27 | 44; 28 | 45; 28 | 48; 30 | 43; 27 | 40; 28 | |
-| Archiver | 188 | 193 | 199 | 207 | 216 | 213 | |
-| Audit | 1,886 | 1,923 | 1,939 | 1,929 | 1,930 | 1,901 | |
-| The first client | 1,685 | 677 | 675 | 871 | 817 | 799 | 2,308 |
+| **Busiest operator** | 905 | 1,004 | 1,041 | 1,621 | 1,594 | 1,596 | 2,985 |
+| Its verifier | 573 | 728 | 763 | 1,071 | 1,064 | 1,065 | 1,830 |
+| Another operator | 886 | 891 | 960 | 1,017 | 1,019 | 1,052 | 1,311 |
+| A verifier of a quarter of the load | 853 | 890 | 950 | 995 | 1,034 | 1,056 | 1,211 |
+| **Validator** | 220 | 292 | 361 | 361 | 385 | 401 | 426 |
+| Storage node | 249 | 227 | 321 | 342 | 349 | 378 | 1,150 |
+| Sequencer; relayer | 42; 27 | 44; 28 | 44; 28 | 47; 29 | 46; 29 | 44; 29 | |
+| Archiver | 184 | 198 | 204 | 210 | 196 | 197 | 345 |
+| Audit | 1,931 | 1,884 | 1,944 | 1,953 | 1,924 | 1,933 | 2,338 |
 
-Every node was restarted at minute 18 and once more later, so none ran for over 31 minutes. A slow leak would not show.
-**A validator's memory had not stopped growing,** by about 2 MiB a minute, and a restart did not lower it. Its state's cache was constant from minute 25. The new validator went from 259 to 400 MiB in 25 minutes.
-The store's and the history's caches, which the ledger's small load fills slowly, are the likely cause. They are limited to 500 MiB, but this run does not show that.
+**The overload left the busiest operator 550 MiB larger, and its verifier 300,** constant for the remaining 24 minutes. A restart took the other two verifiers back to 750. What holds that memory was not found out.
+The other operator, verifier and storage node still gained 2 to 3 MiB a minute at the end. They have the same store as a validator, and their states grow, but their growth was not attributed.
+
+### A validator's growth is the store's memtables
+
+The first run's validators gained 2 MiB a minute, which a restart did not undo. We guessed the read caches, and that was wrong.
+
+A heap profile by jemalloc, on one machine with six times the ledger's load for 20 minutes, had one site that kept growing: the memtables, from 2 to 97 MiB. The other large ones had stopped growing after 8 minutes, or followed the backlog.
+fjall flushes a memtable at 16 MiB, and all of them when its journal reaches 64 MiB. That takes a validator 23 minutes, and a restart replays the journal, which explains both observations.
+fjall also **frees a flushed memtable only at the next flush** of any keyspace, because it collects old versions when it rotates one. So the memtables hold at most about two journals.
+
+The second run's validator shows that cycle:
+
+| Minute | 15 | 21 | 23 | 33 | 35 | 45 | 55 | 57 |
+|---|---|---|---|---|---|---|---|---|
+| Resident MiB | 273 | 332 | 345 | 398 | **356** | 384 | 416 | **384** |
+| Since the previous column | | | All were flushed | | One was flushed | All were flushed | | One was flushed |
+
+Its memory rises by 3 to 6 MiB a minute and falls by 30 to 40 once a cycle. The second cycle was still 18 to 28 MiB above the first. So the main growth is bounded, but **two cycles cannot exclude a leak of 1 MiB a minute.** That needs a run of several hours.
+
+### Disks
+
+These are of the second run. The first differed by under 20%, apart from the audit.
 
 | Peak MiB on disk in minutes | 0-10 | 10-20 | 20-30 | 30-40 | 40-50 | 50-60 |
 |---|---|---|---|---|---|---|
-| Busiest rollup's verifier: history | 1,073 | 1,109 | 1,077 | 1,316 | 1,269 | 1,090 |
-| Its old state; its key-value store | 188; 231 | 194; 253 | 196; 295 | 221; 284 | 203; 288 | 198; 270 |
-| Its storage node: batches | 847 | 861 | 876 | 1,074 | 1,018 | 855 |
-| Validator: blocks and consensus log | 416 | 416 | 420 | 431 | 427 | 416 |
+| Busiest rollup's verifier: history | 1,065 | 1,123 | 1,067 | 1,330 | 1,256 | 1,072 |
+| Its old state; its key-value store | 188; 228 | 192; 302 | 211; 263 | 215; 260 | 197; 265 | 196; 237 |
+| Its storage node: batches | 858 | 873 | 870 | 1,065 | 1,029 | 870 |
+| Validator: blocks and consensus log | 403 | 403 | 407 | 422 | 414 | 409 |
+| Its key-value store | 29 | 64 | 70 | 77 | 92 | 93 |
 | **The live state, which grows** | | | | | | |
-| That verifier | 293 | 397 | 475 | 555 | 555 | 574 |
-| A verifier of a quarter of the load | 932 | 1,001 | 1,124 | 1,386 | 1,251 | 1,313 |
-| Its storage node: snapshots | 1,045 | 1,223 | 1,410 | 1,541 | 1,800 | 1,599 |
-| **Audit** | 2,414 | 3,562 | 4,708 | 5,944 | 6,371 | 4,145 |
+| That verifier | 272 | 389 | 450 | 552 | 550 | 588 |
+| A verifier of a quarter of the load | 941 | 1,032 | 1,222 | 1,310 | 1,258 | 1,321 |
+| Its storage node: snapshots | 1,046 | 1,224 | 1,420 | 1,535 | 1,820 | 1,596 |
+| Audit | 2,081 | 2,373 | 2,557 | 2,746 | 2,887 | 3,015 |
 
-**The audit's disk was not bounded,** which was [a bug](../bugs/audit-change-files.md). At minute 44 we stopped it, deleted the 4.3 GB that the fix no longer writes, and started it again.
+History stays bounded. A validator's key-value store had not levelled off, after only two rotations of its journal. In the first run the audit reached 6,371 MiB by minute 44, which was [a bug](../bugs/audit-change-files.md).
 
 ## A day and a year
 
-These follow from minutes 1 to 5, before anything was pruned. A day has 2.6 billion transactions, and a year 946 billion. The total assumes a retention of seven days and one archive.
+These follow from the first run's minutes 1 to 5, before anything was pruned. The second run's archive and disks grew at the same rates. A day has 2.6 billion transactions, and a year 946 billion. The total assumes a retention of seven days and one archive.
 
 | | Bytes for each transaction | Goal | One copy, a day | Copies | All copies after a year |
 |---|---|---|---|---|---|
@@ -141,5 +227,5 @@ contracts with fixed gas limits would notice. A transaction's 21,000 gas always 
 ## Other findings
 
 - In the rehearsal, a storage node with an empty disk took 143 s. It copied the oldest snapshot first, which left the table during the copy. That order has since been changed.
-- A new `audit --follow` exits if neither its archive nor a validator answers yet, which happened at both starts of a network. An audit that has a checkpoint resumed through the loss of all power.
-- Clocks drifted apart by up to 144 ms in 45 minutes. The runner assumes 100.
+- In the first run a new `audit --follow` exited, because neither its archive nor a validator answered yet. [It now waits](../bugs/AUDIT-START-no-source-yet.md), as it did in the second.
+- The new validator warned twice in its first minute that no peer had one ledger input that a chain pinned below the floor. The warning did not recur, and was not investigated.
