@@ -28,7 +28,7 @@ Each sentence had one question to answer: would a user act differently for knowi
 
 | Words, by `wc -w`, without the pages of figures | Before | After the rewrite |
 |---|---|---|
-| The README and the guides | 46,000, with the reference | 10,500, and 11,900 after the corrections below |
+| The README and the guides | 46,000, with the reference | 10,500, and 11,700 after the corrections below |
 | The reference | | 26,300 |
 | The changelog | 9,900 | 2,000 |
 
