@@ -86,6 +86,8 @@ Each failed a run, and each was corrected only after the record showed that the 
 | 808 | Every node has a clock file | Replicas and the audit have none, and the check crashed |
 | 808, again | An archive of a new network starts at the genesis | The archiver started after 60 s, with a retention of 20 s, and so at the floor, as documented. An exemption by its log line was reverted: see below |
 
+[The check of the final code](independent-check-of-the-final-code.md) has the later runs.
+
 ## Not covered
 
 - The import, `interlane pay`, `abandon-history`, permits and statements under faults. Issuers are only in the simulation.
@@ -98,7 +100,7 @@ A model that wrote none of them read the four checks that were loosened after a 
 
 | Check | Verdict | State |
 |---|---|---|
-| The archive may start at the floor | Rejected. A missing log line switched off every count of the archive, also above its start | Reverted. On a slow machine with a retention, the check can again fail falsely. Its archiver should be in the genesis |
-| A change's timeout counts from its due height | Too weak: any due height passes | Open. It needs a bound of the notice, or of twice `certificate_lifetime` after the last handover |
+| The archive may start at the floor | Rejected. A missing log line switched off every count of the archive, also above its start | Reverted. The floor now stays at 0 until the policy names the archiver |
+| A change's timeout counts from its due height | Too weak: any due height passes | It is now bounded by the notice, or by twice `certificate_lifetime` |
 
 It also confirmed that a test of the rules covers the planted bug that the simulation did not reach.
