@@ -156,8 +156,8 @@ retry, with a p99 of up to 2.3 s for three seconds.
 
 ## An hour
 
-[`hour.toml`](../../workloads/hour.toml) ran once at commit `b91e7d29`, on 29 servers of 2 to 6 cores. It had a retention of five minutes, an archive, a continuous audit, and 512 MiB of
-[state memory](../../docs/operating/sizing.md#state) on each node. The page cache held the states' files. [The journal](one-hour.md) has the details.
+[`hour.toml`](../../workloads/hour.toml) first ran at commit `b91e7d29`, on 29 servers of 2 to 6 cores. It had a retention of five minutes, an archive, a continuous audit, and 512 MiB of
+[state memory](../../docs/operating/sizing.md#state) on each node. The page cache held the states' files. [The journal](one-hour.md) has the details, and a later run that passed.
 
 The p99 was **752 ms in the first ten minutes and 748 in the last**. A replay of all 111 million transactions agreed with every balance that the clients expected, and the continuous audit found no violation.
 **The workload did not pass.** Clients gave up 0.11% of the operations, all in the overload. The clocks also drifted up to 144 ms apart, beyond the 100 ms that the check of early finality allows, and that check failed.

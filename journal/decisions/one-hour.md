@@ -27,23 +27,23 @@ The first run had the default build of `b91e7d29`. **The second had two builds.*
 
 ## Results
 
-The second run resolved every operation. Its final checks had not ended when this was written.
+**The second run passed every check of the workload.** Nothing final was lost. The overload is still served slowly, and memory is [not shown to be flat](#memory-and-disks).
 
 | | First run | Second run |
 |---|---|---|
-| Violations of the safety check | **1,038,352** | Not known yet |
-| Replayed transactions; compared balances and slots; messages, all resolved | 111.3; 45.6; 9.7 million | Not known yet |
+| Violations of the safety check | **1,038,352** | 0 |
+| Replayed transactions; compared balances and slots; messages, all resolved | 111.3; 45.6; 9.7 million | 111.3; 45.6; 9.7 million. No value was skipped |
 | The continuous audit | No violation | No violation. Its lag had a median of 1 s, and reached 15 s in the overload |
-| The p99 of the first and the last ten minutes (ms), with a limit of 1.1 for the ratio | 752 and 748 | Not known yet |
-| Served, with a limit of 99.9% | **99.886%** | Not known yet |
-| Admitted and never finalized | **1,315**, whose nonces the clients' own empty transactions had used | Not known yet |
-| Unresponsive endpoints | **One**, the removed validator | Not known yet |
+| The p99 of the first and the last ten minutes (ms), with a limit of 1.1 for the ratio | 752 and 748 | 588 and 621, a ratio of 1.06 |
+| Served, with a limit of 99.9% | **99.886%** | All 111,273,862 operations |
+| Admitted and never finalized | **1,315**, whose nonces the clients' own empty transactions had used | 0 |
+| Unresponsive endpoints | **One**, the removed validator | None of 164 |
 | The largest error of a clock (ms) | **144** | 1.1 |
 | Cores that all machines lost to the hypervisor, in the first and the last ten minutes | 14.7 and 10.2 | 1.4 and 1.4. The worst machine lost 1.1 for a minute |
 | The servers' busy cores, likewise | 26.3 and 29.0 | 21.7 and 25.6 |
-| The checks' duration; the runner's peak memory | 35 minutes; 7.6 GiB | Not known yet |
+| The checks' duration; the runner's peak memory | 35 minutes; 7.6 GiB | 19 minutes; 8.3 GiB |
 
-The second run's lower latency is no gain of the code: its machines lost a tenth as many cores.
+The second run's lower latency is not shown to be a gain of the code: its machines lost a tenth as many cores. Its p99 over the whole hour was 21.7 s, because of the overload, and 643 ms without the busiest rollup.
 
 ### The clocks
 
@@ -60,7 +60,8 @@ That runner counted early reports together with lost results, so its count could
 ### The runner
 
 - It failed the first run for the stopped validator too. It now skips the endpoint of a genesis validator that the newest epoch lacks, and says so in a note. Stopping a member still fails the run.
-- It computed the expected balances after the replay, for 11 minutes on 1.4 cores. A thread now does that during the replay, and keeps them on disk. Replaying during the load would need the other clients' records early, and was not built.
+- It computed the expected balances after the replay, for 11 minutes on 1.4 cores. A thread now does that during the replay, and keeps them on disk. It still ended five minutes after the replay, whose cores it shares, and the peak memory rose by 0.7 GiB.
+  The replay also took 11 minutes instead of 18, on a machine that lost fewer cores, so only about 6 of the 16 saved minutes are that change's. Replaying during the load would need the other clients' records early, and was not built.
 - For the first run, `prepare` had to keep the topology's `[history]`, and the replay had to read an archive.
 
 ## The time budget
@@ -69,7 +70,7 @@ These are the second run's last ten minutes, at 30,000 tx/s.
 
 | Cross-rollup latency (ms) | p50 | p99 |
 |---|---|---|
-| Measured | Not known yet | Not known yet |
+| Measured | 553 to 556, by minute | 621 |
 | The workload's floor: two finality waits and two blocks | 500 | 500 |
 | Least on such hardware, [as estimated](time-budget-24-machines.md) | 539 | 564 |
 
@@ -121,7 +122,7 @@ Each cell has the first run and then the second. The last column is the highest 
 until the clients' backoff had passed. The backlog ended 170 s after the overload, and clients gave up 126,785 operations. Two short runs with a young state did not collapse, and we wrongly took the first of them for a cure.
 [Three loops of refusals](refusals-with-idle-cores.md) were the cause.
 
-**In the second run it did not collapse, but it was slow.** The backlog ended 85 s after the overload, and the slowest payments took about 92 s of the 126 that a client allows. The client of the small rollups kept a p99 under 1.9 s.
+**In the second run it did not collapse, but it was slow.** The backlog ended 85 s after the overload, and the slowest payments took 93 s of the 126 that a client allows. The client of the small rollups kept a p99 under 1.9 s.
 
 | Seconds after the overload began | 10-20 | 20-30 | 30-40 | 40-50 | 60-70 | 100-110 |
 |---|---|---|---|---|---|---|
