@@ -43,6 +43,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Following the base layer without trusting a validator](decisions/005-following-the-base-layer.md)
 - [Admission and overload](decisions/admission-and-overload.md)
 - [Admission by queueing](decisions/admission-by-queueing.md)
+- [Admitted transactions that a run left unfinalized](decisions/admitted-but-unfinalized.md)
 - [The archive](decisions/archive.md)
 - [An audit that can disagree with the nodes](decisions/audit.md)
 - [One backfill restores what a snapshot skips](decisions/backfill.md)
@@ -64,6 +65,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Block time under wrong clocks](decisions/clock-steps.md)
 - [Contract code within the state's memory limit](decisions/code-in-the-memory-budget.md)
 - [Keeping BBR off the nodes' sockets](decisions/congestion-control.md)
+- [Two of the prototype's four scheduling changes](decisions/contended-scheduling.md)
 - [Swaps, and the speed of contracts](decisions/contract-speed.md)
 - [A start reads the newest data, and a scan reads the rest](decisions/costs-of-age.md)
 - [What the fixes after 8b6a3d3 cost under load](decisions/cost-of-the-fixes.md)
@@ -80,7 +82,10 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Parts of the failure catalogue that have no test of their own](decisions/failure-kinds.md)
 - [A node that falls behind](decisions/falling-behind.md)
 - [The feed's lag across clock steps](decisions/feed-lag-and-clock-steps.md)
+- [Figures of earlier versions on many machines](decisions/figures-many-machines.md)
+- [Figures of earlier versions on one machine](decisions/figures-one-machine.md)
 - [Finality catches up at once after a stall](decisions/finality-stalls.md)
+- [The last measurements against the previous release](decisions/final-measurements.md)
 - [Final review](decisions/final-review.md)
 - [Finding moved and unreachable validators](decisions/finding-validators.md)
 - [One admission job for a flooded chain](decisions/flood-admission.md)
@@ -94,10 +99,13 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Importing a rollup from a state dump](decisions/importing-rollups.md)
 - [Snapshots whose cost follows the changes](decisions/incremental-snapshots.md)
 - [An independent check of the promises](decisions/independent-check.md)
+- [The independent check of the final code](decisions/independent-check-of-the-final-code.md)
 - [The independent check of rules version 4](decisions/independent-check-of-version-4.md)
 - [Issuers that mint and burn](decisions/issuers.md)
 - [Issuing an added asset on an idle ledger](decisions/issuing-added-assets.md)
 - [A rollup that joins a running network with its state](decisions/joining-with-state.md)
+- [Skipping a leader by its votes, before its first late proposal](decisions/lagging-leaders.md)
+- [What the last cleanup deleted, merged and kept](decisions/last-cleanup.md)
 - [Leader terms for validators in several regions](decisions/leader-terms.md)
 - [Distance on one machine](decisions/link-delays.md)
 - [Locked funds, the tokens' zero address and the ledger's precompiles](decisions/locked-funds.md)
@@ -105,7 +113,9 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Consensus runs on the node's own runtime and network](decisions/log-runtime.md)
 - [The consensus journal lives in memory, behind a write-ahead log](decisions/log-storage.md)
 - [Power loss, partitions and lost machines under load](decisions/machine-faults.md)
+- [A manual arranged by the reader's task](decisions/manual.md)
 - [400 and 1,000 rollups on one machine](decisions/many-rollups.md)
+- [The mechanisms and their thresholds](decisions/mechanisms.md)
 - [Rules for replacing validators, storage nodes and governors](decisions/membership-rules.md)
 - [Naming another member's failing node](decisions/member-health.md)
 - [One crate owns a pending transaction](decisions/mempool-crate.md)
@@ -124,6 +134,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [The docs compared with the promises of 8b6a3d3](decisions/promises-compared.md)
 - [Read replicas](decisions/read-replicas.md)
 - [Reading the state of a recent block](decisions/recent-states.md)
+- [Why refusals outlasted an overload](decisions/refusals-with-idle-cores.md)
 - [Where a payment's time goes across regions](decisions/region-latency.md)
 - [Changes get the checks and the notice of a genesis](decisions/registry-checks.md)
 - [What a relayer receives](decisions/relayer-sharding.md)
@@ -195,6 +206,7 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 
 ## All bugs
 
+- [AUDIT-START: a new continuous audit exited while no source responded](bugs/AUDIT-START-no-source-yet.md)
 - [HALT-1: a backlog of commitments halts the log](bugs/HALT-1-commitment-backlog.md)
 - [HALT-2: a validator could not join a halted log whose peers had pruned unequally](bugs/HALT-2-unequal-pruning.md)
 - [HALT-3: a reorg stops a rollup's commitments](bugs/HALT-3-reorg-stops-commitments.md)
@@ -570,6 +582,8 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [WRONG-71: an address's list ended at 400 messages, and the command line's at 100](bugs/WRONG-71-wallet-list-ends.md)
 - [WRONG-72: eight small faults of the explorer](bugs/WRONG-72-small-explorer-faults.md)
 - [WRONG-80: a payout was called expired although the source had paid it](bugs/WRONG-80-expired-payout-that-was-paid.md)
+- [WRONG-120: epoch 0 had two encodings](bugs/WRONG-120-epoch-zero-had-two-encodings.md)
+- [An archive in a directory renamed an object before syncing it](bugs/archive-rename-before-sync.md)
 - [A continuous audit filled its disk](bugs/audit-change-files.md)
 - [Leads about forced items, fees and changes](bugs/leads-forced.md)
 - [Leads and missing tests of the RPC server](bugs/leads-rpc.md)
@@ -577,10 +591,12 @@ An id's prefix is the harm: `LOSS` of data or funds, a `HALT`, a `PAY`ment made 
 - [Leads on validators and hosts](bugs/leads-validators.md)
 - [A failed lookup of old state could abort a node](bugs/old-state-code-hash.md)
 - [A node died while it restarted itself](bugs/restart-sigpipe.md)
+- [The runner called an endpoint unresponsive after 1.5 s, not 10 (fixed)](bugs/runner-endpoint-timeout.md)
 - [What each client answers when history or a chain is missing](bugs/search-client-answers.md)
 - [Search: the warnings, exceptions and safety options in the docs](bugs/search-documented-exceptions.md)
 - [Search: what a node answers when it does not know](bugs/search-node-answers.md)
 - [A search of every peer method, and of every number that a corrupt rollup can commit](bugs/search-peer-methods.md)
 - [Search: what bounds each RPC method](bugs/search-rpc-limits.md)
 - [What both clients decode or verify](bugs/search-shared-vectors.md)
+- [`eth_simulateV1` differed from its specification in six details](bugs/simulated-block-defaults.md)
 - [A faulty proposer could hand over to stopped members](bugs/stale-readiness-signal.md)

@@ -179,5 +179,5 @@ One audited run each, with a new seed. No audit found a violation.
 | `status-flood.toml` | `16f70aa8` | 16 | **Failed** one check: local payments took 1,620 ms during the outage, against 1,500. The machine's other cores were busy. It was not repeated on 32 |
 | `reorg.toml` | `f389fed7` | 32 | Passed, with 31.9 s, where the lower bound is 24 |
 | `three-regions.toml`, with a validator paused for 100 of each 125 ms instead of a dead one | `f389fed7` | 32 | Passed, with 1,060 ms while healthy and 1,409 with the slow validator. Both latency goals are missed; the median is 952 ms |
-| `launch.toml` | `f389fed7` | 32 | **No result.** Our own timeout of 420 s ended it before its report, and its log was not kept |
-| `many-tokens.toml` | | | Not run |
+| `launch.toml` | `f389fed7` | 32 | **No result.** Our own timeout of 420 s ended it before its report. A second attempt showed why: its 12 million earlier payments alone take 400 s |
+| `many-tokens.toml` | `b54d0b7a` | 32 | **Failed** its p99, with 1,239 ms against 750, on 20.6 cores and beside a linker. Everything was served. One unaudited run of `639ee01` on the same seed had 29,111 ms on 19.3 cores, but other processes took 6 cores then. [It missed that limit before](../bugs/KNOWN-14-missed-latencies.md) |

@@ -39,7 +39,7 @@ The 16 runs took 13 minutes on 20 cores, without the mutations. Their records ho
 | 1002 | A refusal with code -32000 is permanent, also before the upgrade | `8b6a3d3` gave that code for a rival with the same nonce, and another node executed the transaction. `639ee01` fixed it | That one refusal is converted, only before the upgrade. A second model accepted this |
 | 1105 | A pool never drops an admitted transaction | It forced an item into a rollup that was frozen in the same second, and was reported as dropped, as documented | The wallet resends only such a transaction. Neither the repeated shard nor 150 s of freezes is known to have hit that race again |
 | 1106 | A process id names one process | A killed verifier did not exit for 90 s, although all 15,701 requests to it failed at the connection, and it then started at once. **That a new thread had its id is likely, but not proved** | A node is identified by its start time too. This could have failed `scripts/test.sh` |
-| 1108 | A notice of 1,200 blocks ends within 90 s | At a load average of 390 the added rollup started after 94 s | Each 600 blocks have 90 s, as for a change of members. This allows a slower log than before |
+| 1108 | A notice of 1,200 blocks ends within 90 s | At a load average of 390 the added rollup started after 94 s | Each 600 blocks have 90 s, as for a change of members. This allows a slower log than before. A second model accepted it, since the notice is defined in blocks and the check is not one of speed |
 
 Another guess was about the machine: ten validators and the check shared one scheduling group, in which the check got 9% of a core. Seed 1003 therefore took 43 minutes.
 

@@ -85,3 +85,5 @@ The promise check later waited 90 s for the exit of a node whose ports were clos
 Three TypeScript tests, among them the one of payments after pruning, waited for an exit in the same way. Its failed stage had taken 25 s longer than usual, which fits such a timeout. They now compare the process's command line.
 
 A renaming of identifiers also changed two keys of the upgrade tests' recordings, which CI caught. A comparison of all serialized names and string literals found no other.
+
+With the two phases, a fresh clone takes 849 s beside another build, and no sync of the disk took over 0.4 s in three runs.
